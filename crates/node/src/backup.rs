@@ -16,7 +16,7 @@ use crate::contacts::{CONTACTS_FILE_NAME, Contacts, OPEN_OFFERS_FILE_NAME};
 use crate::files::{FileError, PARTIAL_PREFIX, attach_path, read_text_file};
 use crate::recovery::check_restore_finished;
 use crate::store::{self, LEDGER_FILE_NAME, StoreError};
-use crate::transfers::{TRANSFERS_FILE_NAME, TransferStoreError, back_up_transfers};
+use crate::transfer_archive::{TRANSFERS_FILE_NAME, TransferStoreError, back_up_transfers};
 use crate::transport::PeerList;
 
 /// The checksum follows the last page, where SQLite ignores it.

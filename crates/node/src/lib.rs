@@ -22,9 +22,10 @@ pub mod profile;
 pub mod random;
 pub mod recovery;
 pub mod restore;
+pub mod service;
 pub mod signed_total;
 pub mod store;
-pub mod transfers;
+pub mod transfer_archive;
 pub mod transport;
 mod withdrawals;
 

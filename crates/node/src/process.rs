@@ -20,7 +20,7 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::api::{AppState, follow_transfers, require_first_reviews, serve_api};
+use crate::api::{AppState, serve_api};
 use crate::calendar::read_wall_clock;
 use crate::config::{Config, ConfigError, load_identity};
 use crate::contacts::ContactBook;
@@ -205,7 +205,6 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     tokio::spawn(announce_profile(handle.clone(), config.get_profile(), must_catch_up));
     tracing::info!(name = config.name, %public_key, api_url = config.get_api_url(), "the node is running");
     let state = AppState::new(handle.clone(), config, data_directory, identity, endpoint.clone(), recovery_end);
-    require_first_reviews(&state).await;
     tokio::spawn(endpoint.clone().resume_invitations(withdrawn_trustlines));
     tokio::spawn(endpoint.clone().dial_own_addresses());
     tokio::spawn(peer::run_dialer(dial_requests, endpoint.clone()));
@@ -216,7 +215,6 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
         tokio::spawn(endpoint.clone().accept_peers(listener));
     }
     let stop_or_restart = select(Box::pin(stop_signal), Box::pin(state.restart_signal.clone().notified_owned()));
-    tokio::spawn(follow_transfers(state.clone()));
     tokio::spawn(async move {
         // The lifts drain beside the requests, so that the two timeouts do not add up.
         let (stop_sender, stop_notice) = oneshot::channel();

@@ -20,7 +20,7 @@ use crate::entry_counts::EntryCounts;
 use crate::files::{attach_path, create_private_directory, read_text_file, remove_temporary_files, write_private_file};
 use crate::recovery::{RESTORE_MARKER_FILE_NAME, was_recovered};
 use crate::store::{self, LEDGER_FILE_NAME, StoreError};
-use crate::transfers::{move_corrupt_transfers, restore_transfers};
+use crate::transfer_archive::{move_corrupt_transfers, restore_transfers};
 use crate::transport::PeerList;
 
 /// The result of a restore.

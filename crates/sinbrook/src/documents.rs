@@ -5,8 +5,8 @@ use clap::{Args, Subcommand};
 use jiff::civil::Date;
 use serde::Serialize;
 use serde_json::{Value, json};
-use sinbrook_node::api::documents::OVER_OWN_LIMIT;
 use sinbrook_node::client::ClientError;
+use sinbrook_node::service::ErrorCode;
 use sinbrook_protocol::Amount;
 
 use crate::action::{ActionArguments, PeerArguments};
@@ -217,7 +217,7 @@ fn issue_document(
         request[name] = value.clone();
     }
     match client.post(&format!("/v1/documents?raise_limit={}", limit.raise_limit), &request) {
-        Err(ClientError::Api { code, message, .. }) if code == OVER_OWN_LIMIT => {
+        Err(ClientError::Api { code, message, .. }) if code == ErrorCode::OverOwnLimit.get_name() => {
             Err(anyhow!("{message}; repeat the command with --raise-limit to do that"))
         }
         Err(ClientError::Api { code, message, .. })

@@ -3,12 +3,12 @@
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::ledger::Rejection;
 use sinbrook_protocol::node::SubmitError;
 use utoipa::ToSchema;
 
 use super::Json;
 use crate::config::ConfigError;
+use crate::service::{ErrorCode, ServiceError};
 use crate::store::StoreError;
 
 /// The cause of a failed request or batch item.
@@ -68,23 +68,30 @@ impl ApiError {
 
     /// 500: the node failed. The cause also goes to its log.
     pub fn internal(message: impl ToString) -> Self {
-        let error = Self::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", message);
-        tracing::error!("a request failed: {}", error.detail.message);
-        error
+        ServiceError::internal(message).into()
+    }
+}
+
+impl From<ServiceError> for ApiError {
+    fn from(error: ServiceError) -> Self {
+        let status = match error.code {
+            ErrorCode::NotFound => StatusCode::NOT_FOUND,
+            ErrorCode::Conflict | ErrorCode::HoldEnded | ErrorCode::NeedsConfirmation => StatusCode::CONFLICT,
+            ErrorCode::Invalid
+            | ErrorCode::NotOpen
+            | ErrorCode::OverLimit
+            | ErrorCode::OverOwnLimit
+            | ErrorCode::UnknownTrustline => StatusCode::UNPROCESSABLE_ENTITY,
+            ErrorCode::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+            ErrorCode::CatchingUp | ErrorCode::OutboxFull | ErrorCode::Overloaded => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        Self::new(status, error.code.get_name(), error)
     }
 }
 
 impl From<SubmitError> for ApiError {
     fn from(error: SubmitError) -> Self {
-        let (status, code) = match &error {
-            SubmitError::Rejected(Rejection::Conflict) => (StatusCode::CONFLICT, "conflict"),
-            SubmitError::Rejected(Rejection::OverLimit { .. }) => (StatusCode::UNPROCESSABLE_ENTITY, "over_limit"),
-            SubmitError::Rejected(Rejection::NotOpen) => (StatusCode::UNPROCESSABLE_ENTITY, "not_open"),
-            SubmitError::Rejected(_) => return Self::invalid(error),
-            SubmitError::OutboxFull(_) => (StatusCode::SERVICE_UNAVAILABLE, "outbox_full"),
-            SubmitError::CatchingUp | SubmitError::Stale => (StatusCode::SERVICE_UNAVAILABLE, "catching_up"),
-        };
-        Self::new(status, code, error)
+        ServiceError::from(error).into()
     }
 }
 
@@ -96,10 +103,7 @@ impl From<StoreError> for ApiError {
 
 impl From<ConfigError> for ApiError {
     fn from(error: ConfigError) -> Self {
-        match error {
-            ConfigError::Unavailable(_) => Self::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", error),
-            error => Self::internal(error),
-        }
+        ServiceError::from(error).into()
     }
 }
 

@@ -1,50 +1,12 @@
 //! Issuing invoices.
 
 use axum::extract::State;
-use serde::{Deserialize, Serialize};
-use sinbrook_protocol::ledger::{Document, DocumentBody};
-use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
-use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{ApiError, AppState, Batch, BatchResult, Json, LinkFinder, Receipt, UnparsedBatch};
-use crate::calendar::to_protocol_date;
-
-/// An invoice that this firm issues as the creditor.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct InvoiceRequest {
-    /// The trustline with the debtor.
-    #[schema(value_type = String)]
-    pub trustline_id: TrustlineId,
-    /// Identifies the invoice on this trustline, so a repeat is harmless. Letter case, punctuation and leading zeros
-    /// do not count.
-    pub number: String,
-    /// The amount due.
-    #[schema(value_type = String, example = "1240.50")]
-    pub amount: Amount,
-    /// The date on the invoice.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, format = Date)]
-    pub issue_date: Option<jiff::civil::Date>,
-    /// The date by which it is to be paid.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, format = Date)]
-    pub due_date: Option<jiff::civil::Date>,
-}
-
-impl InvoiceRequest {
-    pub(super) fn into_document(self) -> Document {
-        let (issue_date, due_date) = (self.issue_date.map(to_protocol_date), self.due_date.map(to_protocol_date));
-        let body = DocumentBody::Invoice { amount: self.amount, issue_date, due_date };
-        Document { number: self.number.trim().into(), body }
-    }
-
-    fn into_submission(self, node: &Node, links: LinkFinder) -> Result<(LinkId, Document), ApiError> {
-        Ok((links.find_body_link(node, self.trustline_id)?, self.into_document()))
-    }
-}
+use super::{ApiError, AppState, Batch, BatchResult, Json, Receipt, UnparsedBatch};
+use crate::service::requests::DocumentRequest;
+pub use crate::service::requests::InvoiceRequest;
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
     OpenApiRouter::new().routes(routes!(post_invoice)).routes(routes!(post_invoices))
@@ -58,8 +20,7 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
     (status = 409, description = "The number is used with other content", body = super::ErrorBody),
     (status = 422, description = "It is over the limit, or invalid", body = super::ErrorBody)))]
 async fn post_invoice(State(state): State<AppState>, Json(invoice): Json<InvoiceRequest>) -> Result<Receipt, ApiError> {
-    let build_submission = move |node: &Node| invoice.into_submission(node, state.links);
-    state.submit_documents(move |node| vec![build_submission(node)]).await.remove(0)
+    state.service.issue_documents(vec![Ok(DocumentRequest::Invoice(invoice))], false).await?.remove(0)
 }
 
 /// Issue up to 1,000 invoices
@@ -71,8 +32,6 @@ async fn post_invoices(
     State(state): State<AppState>,
     Json(batch): Json<UnparsedBatch>,
 ) -> Result<Json<Batch<BatchResult<Receipt>>>, ApiError> {
-    let invoices = batch.parse_items::<InvoiceRequest>()?;
-    let resolve_all =
-        move |node: &Node| invoices.into_iter().map(|invoice| invoice?.into_submission(node, state.links)).collect();
-    Ok(Json(state.submit_documents(resolve_all).await.into_iter().collect()))
+    let requests = batch.parse_items()?.into_iter().map(|invoice| invoice.map(DocumentRequest::Invoice));
+    Ok(Json(state.service.issue_documents(requests.collect(), false).await?.into_iter().collect()))
 }

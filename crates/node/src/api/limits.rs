@@ -28,25 +28,21 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_BYTES_PER_SECOND: f64 = 4096.0;
 /// Each download takes a thread and a snapshot of the ledger until its client has read it.
 const MAX_DOWNLOADS: usize = 4;
-/// Each query or parse of a file takes a thread, for which the allocator reserves 64 MiB of address space.
-const MAX_BLOCKING_TASKS: usize = 4;
 
 /// What all requests share.
 #[derive(Clone)]
 pub(super) struct Limits {
     body_bytes: Arc<Semaphore>,
     downloads: Arc<Semaphore>,
-    blocking_tasks: Arc<Semaphore>,
     /// The node has replaced its tokens, and is about to restart with the new ones.
     are_tokens_replaced: Arc<AtomicBool>,
 }
 
 impl Limits {
     pub fn new() -> Self {
-        let task_count = get_file_task_count() / 2;
-        let counts = [SHARED_BODY_BYTES, MAX_DOWNLOADS.min(task_count), MAX_BLOCKING_TASKS.min(task_count)];
-        let [body_bytes, downloads, blocking_tasks] = counts.map(|count| Arc::new(Semaphore::new(count)));
-        Self { body_bytes, downloads, blocking_tasks, are_tokens_replaced: Arc::default() }
+        let counts = [SHARED_BODY_BYTES, MAX_DOWNLOADS.min(get_file_task_count() / 2)];
+        let [body_bytes, downloads] = counts.map(|count| Arc::new(Semaphore::new(count)));
+        Self { body_bytes, downloads, are_tokens_replaced: Arc::default() }
     }
 
     /// Refuses all later requests, and those whose body is still arriving.
@@ -60,19 +56,6 @@ impl Limits {
             true => Err(ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", "the API tokens have been replaced")),
             false => Ok(()),
         }
-    }
-
-    /// Runs `task` on another thread, once it is its turn.
-    pub async fn run_blocking<T: Send + 'static>(
-        &self,
-        task: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, ApiError> {
-        let permit = self.blocking_tasks.clone().acquire_owned().await;
-        let run_task = move || {
-            let _permit = permit;
-            task()
-        };
-        tokio::task::spawn_blocking(run_task).await.map_err(ApiError::internal)
     }
 
     /// Waits for the turn of a download, which lasts until the permit is dropped.

@@ -8,25 +8,21 @@ mod batch;
 pub mod clearing;
 pub mod clearing_state;
 mod completion;
-pub mod documents;
+mod documents;
 pub mod entries;
 mod error;
 mod extract;
-pub mod holds;
 mod imports;
 mod invitations;
 pub mod invoices;
 pub mod keys;
 mod limits;
-mod links;
 mod metrics;
-mod numbers;
 pub mod openapi;
 pub mod opening;
 mod outbox;
 mod page;
 mod parameters;
-mod receipt;
 mod reports;
 mod reservations;
 mod responses;
@@ -35,7 +31,6 @@ mod splits;
 pub mod status;
 pub mod terms;
 pub mod totals;
-mod transfers;
 pub mod trustlines;
 pub mod web;
 mod write_offs;
@@ -49,15 +44,12 @@ use axum::http::{Method, StatusCode, Uri};
 pub use batch::{Batch, BatchResult, MAX_BATCH_ITEMS, UnparsedBatch};
 pub use error::{ApiError, ErrorBody, ErrorDetail};
 pub use extract::{Json, Path, Query, RawBody};
-pub(crate) use links::LinkFinder;
 pub use page::PageQuery;
-pub use receipt::{QueueReason, Receipt, RequestEffect, SaveState};
 pub use reports::STALE_COUNT_HEADER;
 pub(crate) use server::serve_api;
 pub use sinbrook_books::report::{Page, Search};
 use sinbrook_protocol::{Identity, Signer};
 use tokio::sync::watch;
-pub(crate) use transfers::{follow_transfers, require_first_reviews};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::books::Books;
@@ -66,6 +58,9 @@ use crate::config::Config;
 use crate::contacts::ContactBook;
 use crate::engine::EngineHandle;
 use crate::peer::Endpoint;
+pub(crate) use crate::service::LinkFinder;
+use crate::service::Service;
+pub use crate::service::{QueueReason, Receipt, RequestEffect, SaveState};
 use crate::store::Reader;
 use crate::transport::PeerTable;
 
@@ -86,10 +81,8 @@ pub struct AppState {
     pub identity: Arc<Identity>,
     /// The derived database of invoices and allocations.
     pub(crate) books: Arc<Books>,
-    /// Held from the plan of an import or a payment until the engine has its documents, so that the next sees them.
-    import_lock: Arc<tokio::sync::Mutex<()>>,
-    /// The trustlines whose transfers need a review after each change.
-    transfer_watch: Arc<transfers::TransferWatch>,
+    /// The firm's operations, which hold the business rules.
+    pub service: Arc<Service>,
     /// The account codes and invitations.
     pub contacts: Arc<ContactBook>,
     /// The addresses and the connection state of every peer.
@@ -116,25 +109,30 @@ impl AppState {
     ) -> Self {
         let (clearing, schedule) = watch::channel(config.get_clearing_schedule());
         tokio::spawn(clearing::follow_schedule(engine.clone(), schedule));
+        let contacts = endpoint.invitations.contacts.clone();
+        let books = Books::new(data_directory, identity.get_public_key(), engine.clone(), contacts);
+        let (config, data_directory) = (Arc::new(config), Arc::<std::path::Path>::from(data_directory));
+        let links = LinkFinder { recovery_end };
         Self {
             clearing,
-            books: Books::new(
-                data_directory,
-                identity.get_public_key(),
+            service: Service::new(
                 engine.clone(),
-                endpoint.invitations.contacts.clone(),
+                config.clone(),
+                data_directory.clone(),
+                books.clone(),
+                endpoint.clone(),
+                links,
             ),
-            import_lock: Arc::default(),
-            transfer_watch: Arc::default(),
+            books,
             contacts: endpoint.invitations.contacts.clone(),
             peers: endpoint.peers.clone(),
             endpoint,
             restart_signal: Arc::default(),
             limits: limits::Limits::new(),
-            links: LinkFinder { recovery_end },
+            links,
             engine,
-            config: config.into(),
-            data_directory: data_directory.into(),
+            config,
+            data_directory,
             identity: identity.into(),
         }
     }
@@ -144,9 +142,7 @@ impl AppState {
         &self,
         query: impl FnOnce(&Reader) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        self.engine.flush().await;
-        let data_directory = self.data_directory.clone();
-        self.limits.run_blocking(move || query(&Reader::open(&data_directory)?)).await?
+        self.service.read_ledger(query).await
     }
 }
 
@@ -171,7 +167,6 @@ const PROTECTED_MODULES: &[BuildRouter] = &[
     splits::build_router,
     status::build_router,
     terms::build_router,
-    transfers::build_router,
     trustlines::build_router,
     write_offs::build_router,
 ];
@@ -191,7 +186,6 @@ fn build_application(state: AppState, running: completion::RunningRequests) -> R
     merge_routes(PROTECTED_MODULES)
         .route_layer(axum::middleware::from_fn_with_state(state.limits.clone(), limits::limit_body))
         .route_layer(axum::middleware::from_fn_with_state(Default::default(), responses::limit_response))
-        .route_layer(axum::middleware::from_fn_with_state(state.clone(), transfers::review_after_request))
         .route_layer(axum::middleware::from_fn_with_state(running, completion::complete_request))
         .route_layer(axum::middleware::from_fn(parameters::check_parameters))
         .route_layer(token_layer)

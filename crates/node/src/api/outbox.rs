@@ -16,11 +16,11 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::documents::explain_refusal;
 use super::trustlines::build_peer_reference;
 use super::{ApiError, AppState, ErrorDetail, Json, Page, PageQuery, Path, Query, QueueReason, Search};
 use crate::calendar::to_timestamp;
 use crate::contacts::Contacts;
+use crate::service::explain_refusal;
 use crate::withdrawals::save_withdrawal;
 
 /// The refusals that one turn of the engine filters.
@@ -287,6 +287,6 @@ fn describe_refusal(node: &Node, contacts: &Contacts, id: i64, refusal: Refusal)
     RefusedDocument {
         document: UnsavedDocument::new(id, &trustline, contacts, &refusal.document),
         refused_at: to_timestamp(refusal.refused_at),
-        error: explain_refusal(&trustline, refusal.rejection.into(), false).detail,
+        error: ApiError::from(explain_refusal(&trustline, refusal.rejection.into(), false)).detail,
     }
 }

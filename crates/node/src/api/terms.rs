@@ -130,7 +130,7 @@ pub(super) async fn submit_changes(
         return vec![Err(error.into()); change_count];
     }
     let (flag_sender, unchanged_flags) = oneshot::channel::<Vec<_>>();
-    let submit = state.submit_documents(move |node| {
+    let submit = state.service.submit_documents(move |node| {
         let build_document = |change: Change| change.map(|(link, body)| plan_change(node, link, body).1);
         let changes = Vec::from_iter(build_changes(node).into_iter().map(build_document));
         flag_sender.send(changes.iter().map(|change| matches!(change, Ok(None))).collect()).ok();
@@ -154,7 +154,9 @@ async fn submit_change(
     build_body: impl FnOnce(&Node, LinkId) -> DocumentBody + Clone + Send + 'static,
 ) -> Result<Receipt, ApiError> {
     let links = state.links;
-    let build_changes = move |node: &Node| vec![links.find_link(node, id).map(|link| (link, build_body(node, link)))];
+    let build_changes = move |node: &Node| {
+        vec![links.find_link(node, id).map(|link| (link, build_body(node, link))).map_err(Into::into)]
+    };
     submit_changes(state, build_changes).await.remove(0)
 }
 

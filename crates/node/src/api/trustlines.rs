@@ -106,7 +106,7 @@ pub enum ClosedBy {
 
 impl ClosedBy {
     /// Returns `None` if neither firm has closed the trustline of `view`.
-    pub(super) fn from_view(view: &TrustlineView<'_>) -> Option<Self> {
+    pub(crate) fn from_view(view: &TrustlineView<'_>) -> Option<Self> {
         let peer = &view.record.state.parties[view.side.get_opposite()];
         match (view.is_side_closed(), peer.has_opened() && !peer.is_open) {
             (true, true) => Some(Self::BothFirms),

@@ -1,7 +1,6 @@
 //! Applies writes to the tables.
 
 use rusqlite::{Connection, params};
-use sinbrook_protocol::ledger::DocumentKind;
 use sinbrook_protocol::ledger::{Document, DocumentKey, Operation};
 use sinbrook_protocol::storage::{StoredEntry, Write};
 use sinbrook_protocol::{LinkId, wire};
@@ -13,7 +12,6 @@ use super::log::{Overlay, Salt};
 use super::migration::{migrate_records, migrate_tables};
 use super::schema::{FORMAT_VERSION, MAX_SEQUENCE, encode_identity, get_entry_key, get_namespace, read_salt};
 use crate::random::generate_random_bytes;
-use crate::transfers::is_transfer_hold;
 
 /// Runs `change` in one transaction, which also replaces the salt. Returns the new salt.
 pub(super) fn run_transaction(
@@ -86,12 +84,6 @@ fn apply_write(connection: &Connection, write: &Write) -> rusqlite::Result<()> {
             execute_statement(connection, "REPLACE INTO lifts VALUES (?, ?)", params![lift_id.0, wire::encode(record)])
         }
         Write::Lift(lift_id, None) => execute_statement(connection, "DELETE FROM lifts WHERE lift_id = ?", [lift_id.0]),
-        // No user has issued it, and the next review derives what its transfer still needs.
-        Write::Refusal(refusal)
-            if refusal.document.get_kind() == DocumentKind::Hold && is_transfer_hold(&refusal.document.number) =>
-        {
-            Ok(())
-        }
         Write::Refusal(refusal) => {
             let sql = "INSERT INTO refusals VALUES
                        (1 + ifnull(max((SELECT max(id) FROM refusals), -(SELECT min(id) FROM refusals)), 0), ?, ?)";

@@ -39,4 +39,3 @@ mod rollbacks;
 mod suite;
 mod support;
 mod testnet;
-mod transfers;

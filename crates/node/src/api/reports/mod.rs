@@ -15,7 +15,6 @@ use sinbrook_protocol::node::PeerClearing;
 pub(super) use spool::send_file;
 use utoipa_axum::router::OpenApiRouter;
 
-use crate::api::transfers::{count_open_transfers, list_lost_amounts};
 use crate::api::{ApiError, AppState};
 
 pub(crate) fn build_router() -> OpenApiRouter<AppState> {
@@ -25,7 +24,6 @@ pub(crate) fn build_router() -> OpenApiRouter<AppState> {
 /// Returns the status of every link, indexed by link.
 async fn read_link_statuses(state: &AppState) -> Vec<LinkStatus> {
     let (books, contacts, peers) = (state.books.clone(), state.contacts.get(), state.peers.clone());
-    let (transfer_counts, lost_amounts) = (count_open_transfers(state).await, list_lost_amounts(state).await);
     let now = state.engine.read_time();
     let read_status = move |node: &Node, link| {
         let view = node.get_trustline(link);
@@ -41,8 +39,6 @@ async fn read_link_statuses(state: &AppState) -> Vec<LinkStatus> {
             clock_difference: node.get_clock_difference(now, link),
             peer_clock_lag: node.get_peer_clock_lag(now, link),
             is_set_off_paused: node.is_set_off_paused(link),
-            open_transfer_count: transfer_counts.get(&view.id).copied().unwrap_or(0),
-            lost_credit_amount: lost_amounts.get(&view.id).copied().unwrap_or_default(),
             ..LinkStatus::from_view(view, books.entry_counts.has_known_entries(&view))
         }
     };

@@ -12,15 +12,12 @@ use std::ffi::{OsString, c_int};
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 
-use serde_json::json;
-use sinbrook_books::import::bank::BankTransaction;
 use tempfile::TempDir;
 
 use super::*;
 use crate::backup::PendingBackup;
 use crate::files::write_private_file;
 use crate::restore::restore_backup;
-use crate::transfers::TransferStore;
 use crate::withdrawals::{load_withdrawals, save_withdrawal};
 
 #[derive(Default)]
@@ -201,47 +198,6 @@ fn private_files_backups_and_restored_ledgers_survive() {
     backup.finish(simulate_power_loss(&directory).path()).unwrap();
     restore_backup(&simulate_power_loss(&backup_directory).path().join("backup"), restored_directory.path()).unwrap();
     check_restart(simulate_power_loss(&restored_directory).path(), 1);
-}
-
-/// Commits the open transfer number `index`.
-fn commit_transfer(directory: &Path, index: usize) {
-    let row = json!({"key": index.to_string(), "source": "", "transaction": BankTransaction::default()});
-    let record = json!({
-        "id": index.to_string(), "trustline_id": TrustlineId([1; 16]), "state": "open", "amount": "1.00",
-        "is_from_peer": true, "invoices": [], "presumed_invoices": [], "message": "", "rows": [row],
-    });
-    let store = TransferStore::open(directory).unwrap();
-    store.write_transfer(&serde_json::from_value(record).unwrap()).unwrap();
-    store.commit().unwrap();
-}
-
-fn count_transfers(directory: &Path) -> usize {
-    TransferStore::open(directory).unwrap().count_open().unwrap().iter().map(|(_, count)| *count as usize).sum()
-}
-
-/// Only the last connection that closes writes a checkpoint, so a commit beside another one stays in the WAL.
-#[test]
-fn transfers_survive_with_and_without_another_connection() {
-    for has_other_connection in [false, true] {
-        let directory = start_recording();
-        let _other_store = has_other_connection.then(|| TransferStore::open(directory.path()).unwrap());
-        for index in 1..=3 {
-            commit_transfer(directory.path(), index);
-            assert_eq!(count_transfers(simulate_power_loss(&directory).path()), index);
-        }
-    }
-}
-
-#[test]
-fn transfer_of_a_killed_process_survives_once_the_next_one_has_read_it() {
-    let (directory, crash_image) = (start_recording(), tempdir().unwrap());
-    let other_store = TransferStore::open(directory.path()).unwrap();
-    other_store.count_open().unwrap();
-    commit_transfer(directory.path(), 1);
-    copy_files(directory.path(), crash_image.path());
-    fs::File::open(crash_image.path().join("transfers.sqlite")).unwrap().sync_all().unwrap();
-    assert_eq!(count_transfers(crash_image.path()), 1);
-    assert_eq!(count_transfers(simulate_power_loss(&crash_image).path()), 1);
 }
 
 #[test]

@@ -1,16 +1,12 @@
 //! The answer to an accepted document, which tells a new one from a repeat and from one without effect.
 
-use axum::http::StatusCode;
-use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::ledger::{self, Document, DocumentKind, Rejection, WaitReason};
+use sinbrook_protocol::ledger::{Document, DocumentKind, Rejection, WaitReason};
 use sinbrook_protocol::node::{DocumentState, SubmitError, TrustlineView};
 use sinbrook_protocol::{Amount, LinkId, Node};
-use tokio::sync::oneshot;
 use utoipa::ToSchema;
 
-use super::documents::explain_refusal;
-use super::{ApiError, AppState, Json};
+use super::{ErrorCode, ServiceError, explain_refusal};
 use crate::calendar::to_timestamp;
 use crate::engine::{SubmitResult, Timing};
 
@@ -81,7 +77,7 @@ pub struct Receipt {
 }
 
 impl QueueReason {
-    pub(super) fn new(reason: WaitReason, trustline: &TrustlineView<'_>) -> Self {
+    pub(crate) fn new(reason: WaitReason, trustline: &TrustlineView<'_>) -> Self {
         match reason {
             WaitReason::Confirmation => Self::Restored,
             _ if trustline.is_blocked => Self::KeyBlocked,
@@ -108,40 +104,37 @@ impl Receipt {
         Self { state, effect, recorded_at: None, reason: None, held_amount: None, message: None, timing: None }
     }
 
+    pub(super) fn get_document_state(&self) -> DocumentState {
+        match (self.state, self.effect) {
+            (SaveState::Queued, _) => DocumentState::Queued,
+            (SaveState::Saved, RequestEffect::New) => DocumentState::Saved,
+            (SaveState::Saved, _) => DocumentState::AlreadySaved,
+        }
+    }
+
     /// Returns the receipt of a request that needed no entry, because of `cause`.
-    pub(super) fn without_effect(cause: impl std::fmt::Display) -> Self {
+    pub(crate) fn without_effect(cause: impl std::fmt::Display) -> Self {
         let message = Some(format!("Nothing changed: {cause}."));
         Self { message, ..Self::new(SaveState::Saved, RequestEffect::NoEffect) }
     }
 }
 
-impl IntoResponse for Receipt {
-    fn into_response(self) -> Response {
-        let status = match self.state {
-            SaveState::Saved if self.effect == RequestEffect::New => StatusCode::CREATED,
-            SaveState::Saved => StatusCode::OK,
-            SaveState::Queued => StatusCode::ACCEPTED,
-        };
-        (status, self.timing.map(|timing| [("server-timing", timing.to_string())]), Json(self)).into_response()
-    }
-}
-
 /// A document that was passed to the core.
-struct Submission {
-    link: LinkId,
-    document: Document,
+pub(super) struct SubmittedDocument {
+    pub link: LinkId,
+    pub document: Document,
     /// The outbox had its identity already.
-    was_pending: bool,
-    raises_limit: bool,
+    pub was_pending: bool,
+    pub raises_limit: bool,
 }
 
-fn build_release_error(cause: &str) -> ApiError {
+fn build_release_error(cause: &str) -> ServiceError {
     let message = format!("{cause} and its release is queued, so nothing changed; use a new number");
-    ApiError::new(StatusCode::CONFLICT, "hold_ended", message)
+    ServiceError::new(ErrorCode::HoldEnded, message)
 }
 
-impl Submission {
-    fn build_receipt(&self, node: &Node, result: SubmitResult) -> Result<Receipt, ApiError> {
+impl SubmittedDocument {
+    pub fn build_receipt(&self, node: &Node, result: SubmitResult) -> Result<Receipt, ServiceError> {
         match result {
             Ok(DocumentState::Queued) if self.is_release_queued(node) => {
                 Err(build_release_error(&format!("{:?} is queued already", self.document.number)))
@@ -182,7 +175,7 @@ impl Submission {
         Receipt { reason: Some(reason), message, ..Receipt::new(SaveState::Queued, effect) }
     }
 
-    fn describe_saved(&self, node: &Node, mut receipt: Receipt) -> Result<Receipt, ApiError> {
+    fn describe_saved(&self, node: &Node, mut receipt: Receipt) -> Result<Receipt, ServiceError> {
         let Self { link, document, .. } = self;
         let number = &document.number;
         receipt.held_amount = (document.get_kind() == DocumentKind::Hold).then(|| node.get_hold_amount(*link, number));
@@ -198,68 +191,21 @@ impl Submission {
             format!("{:?} was already recorded on {}", record.document.number, recorded_at.strftime("%F at %R UTC"));
         // A saved hold means that no set-off pays its invoices, so one that may have ended must not look saved.
         match receipt.held_amount {
-            Some(Amount::ZERO) => Err(ApiError::new(
-                StatusCode::CONFLICT,
-                "hold_ended",
+            Some(Amount::ZERO) => Err(ServiceError::new(
+                ErrorCode::HoldEnded,
                 format!("{cause} and has ended, so nothing changed and nothing is held; use a new number"),
             )),
             Some(_) if node.find_pending_document(*link, DocumentKind::Release, number).is_some() => {
                 Err(build_release_error(&cause))
             }
-            Some(_) if !node.is_log_complete(*link) => Err(ApiError::catching_up(format!(
-                "{cause}, and may have ended: the trustline has not caught up with the other firm's node"
-            ))),
+            Some(_) if !node.is_log_complete(*link) => Err(ServiceError::new(
+                ErrorCode::CatchingUp,
+                format!("{cause}, and may have ended: the trustline has not caught up with the other firm's node"),
+            )),
             _ => {
                 let message = Some(format!("Nothing changed: {cause}. A further document needs a new number."));
                 Ok(Receipt { recorded_at: Some(recorded_at), message, ..receipt })
             }
         }
-    }
-}
-
-impl AppState {
-    /// Issues the documents that `build` derives from the node, in order on each trustline and before anything else
-    /// changes the node. Returns one result for each item of `build`.
-    pub(super) async fn submit_documents<D: Into<ledger::Submission>>(
-        &self,
-        build: impl FnOnce(&Node) -> Vec<Result<(LinkId, D), ApiError>> + Send + 'static,
-    ) -> Vec<Result<Receipt, ApiError>> {
-        let (sender, submissions) = oneshot::channel::<Vec<_>>();
-        let watch = self.transfer_watch.clone();
-        let list_documents = move |node: &Node| {
-            let mut documents = Vec::new();
-            let mut add_document = |(link, submission): (LinkId, D)| {
-                let submission = submission.into();
-                let (document, raises_limit) = (submission.document.clone(), submission.options.raises_limit);
-                documents.push(Ok((link, submission)));
-                let was_pending = node.find_pending_match(link, &document).is_some();
-                Submission { link, document, was_pending, raises_limit }
-            };
-            let submissions: Vec<_> = build(node).into_iter().map(|item| item.map(&mut add_document)).collect();
-            let issued = submissions.iter().flatten().map(|submission| (submission.link, &submission.document));
-            documents.extend(
-                watch.list_following_holds(node, issued, false).into_iter().map(|(link, hold)| Ok((link, hold.into()))),
-            );
-            sender.send(submissions).ok();
-            documents
-        };
-        let (results, timing) = self.engine.submit_with_timing::<_, SubmitError>(list_documents).await;
-        let submissions = submissions.await.unwrap_or_default();
-        let is_plain = results.iter().all(|result| *result == Ok(DocumentState::Saved))
-            && submissions.iter().flatten().all(|submission| submission.document.get_kind() != DocumentKind::Hold);
-        if is_plain {
-            // The usual answer needs no further turn of the engine.
-            return submissions
-                .into_iter()
-                .map(|item| item.map(|_| Receipt { timing, ..DocumentState::Saved.into() }))
-                .collect();
-        }
-        self.transfer_watch.wake_reviewer();
-        let build_receipts = move |node: &Node| {
-            let mut results = results.into_iter();
-            let mut take_result = || results.next().expect("each document has a result");
-            submissions.into_iter().map(|item| item?.build_receipt(node, take_result())).collect()
-        };
-        self.engine.look_up(build_receipts).await
     }
 }

@@ -1,0 +1,141 @@
+//! The documents that a bookkeeper or an ERP enters.
+
+use jiff::civil::Date;
+use serde::{Deserialize, Serialize};
+use sinbrook_books::report::Direction;
+use sinbrook_protocol::{Amount, TrustlineId};
+use utoipa::ToSchema;
+
+/// A document that this firm issues. Its kind and number identify it on a trustline, so a repeat is harmless.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum DocumentRequest {
+    /// Raises the peer's debt.
+    Invoice(InvoiceRequest),
+    /// Lowers the peer's debt.
+    CreditNote(CreditNoteRequest),
+    /// This firm has sent a bank payment. The amount leaves clearing until the peer confirms it.
+    Announcement(HoldRequest),
+    /// This firm has received a bank payment, which lowers the peer's debt.
+    Payment(PaymentRequest),
+    /// This firm holds part of the peer's invoices or of its own, which stays in the balance and leaves clearing.
+    Dispute(HoldRequest),
+    /// Ends this firm's dispute or announcement with that number.
+    Release(ReleaseRequest),
+    /// Approves the peer's held invoice with that number.
+    Approval(ReleaseRequest),
+}
+
+/// An invoice that this firm issues as the creditor.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct InvoiceRequest {
+    /// The trustline with the debtor.
+    #[schema(value_type = String)]
+    pub trustline_id: TrustlineId,
+    /// Identifies the invoice on this trustline, so a repeat is harmless. Letter case, punctuation and leading zeros
+    /// do not count.
+    pub number: String,
+    /// The amount due.
+    #[schema(value_type = String, example = "1240.50")]
+    pub amount: Amount,
+    /// The date on the invoice.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = Date)]
+    pub issue_date: Option<Date>,
+    /// The date by which it is to be paid.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = Date)]
+    pub due_date: Option<Date>,
+}
+
+/// A credit note of this firm.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreditNoteRequest {
+    /// The trustline with the customer.
+    #[schema(value_type = String)]
+    pub trustline_id: TrustlineId,
+    /// The credit note's number.
+    pub number: String,
+    /// The amount credited, which is positive.
+    #[schema(value_type = String)]
+    pub amount: Amount,
+    /// The number of the invoice that it corrects.
+    pub invoice: Option<String>,
+    /// The date on the credit note.
+    #[schema(value_type = Option<String>, format = Date)]
+    pub issue_date: Option<Date>,
+    /// `record` answers `possible_duplicate`: it is further credit than an import has deducted from its invoice.
+    pub decision: Option<PaymentDecision>,
+}
+
+/// Names a hold to end.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReleaseRequest {
+    /// The trustline.
+    #[schema(value_type = String)]
+    pub trustline_id: TrustlineId,
+    /// The number of the dispute, announcement or invoice.
+    pub number: String,
+}
+
+/// A part of some invoices that leaves clearing. A firm's disputes and announcements share one set of numbers.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct HoldRequest {
+    /// The trustline.
+    #[schema(value_type = String)]
+    pub trustline_id: TrustlineId,
+    /// A reference, such as that of the bank transfer.
+    pub number: String,
+    /// The amount to hold. The default is the part of `invoices` that is neither paid nor held by this firm when it
+    /// is saved. A dispute holds at most that part, and a larger announcement is refused.
+    #[schema(value_type = Option<String>)]
+    pub amount: Option<Amount>,
+    /// The numbers of the invoices that it covers, at most 100. The default is the oldest due.
+    #[serde(default)]
+    pub invoices: Vec<String>,
+    /// For a dispute: `payable` holds the peer's invoices, and `receivable` this firm's own. The default is `payable`,
+    /// unless only this firm's own invoices match.
+    pub direction: Option<Direction>,
+}
+
+/// A bank payment that this firm has received.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PaymentRequest {
+    /// The trustline with the payer.
+    #[schema(value_type = String)]
+    pub trustline_id: TrustlineId,
+    /// A reference, such as that of the bank transfer.
+    pub number: String,
+    /// The amount received. The default is what is open of the transfer, or what is not recorded yet of the announced one.
+    #[schema(value_type = Option<String>)]
+    pub amount: Option<Amount>,
+    /// The numbers of this firm's invoices that it pays first, at most 100. The default is those of the announcement
+    /// or the transfer.
+    #[serde(default)]
+    pub invoices: Vec<String>,
+    /// The number of the payer's announcement, whose hold ends.
+    pub announcement: Option<String>,
+    /// The date on which the bank credited it.
+    #[schema(value_type = Option<String>, format = Date)]
+    pub value_date: Option<Date>,
+    /// The id of the open transfer that it records, in full or in part. The default is one with the same amount, and
+    /// the same date or invoices.
+    pub transfer: Option<String>,
+    /// The answer to `possible_duplicate` or `needs_confirmation`.
+    pub decision: Option<PaymentDecision>,
+}
+
+/// The answer to a question about a typed payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PaymentDecision {
+    /// It is further money, and its amount is right.
+    Record,
+    /// The payment that the question named records this money. Only the announcement ends.
+    Duplicate,
+}

@@ -1,0 +1,95 @@
+//! The only way from the service into the engine's outbox.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sinbrook_protocol::ledger::{DocumentKind, Submission};
+use sinbrook_protocol::node::{DocumentState, SubmitError};
+use sinbrook_protocol::{LinkId, Node};
+use tokio::sync::{OwnedMutexGuard, oneshot};
+
+use super::receipt::SubmittedDocument;
+use super::{Receipt, Service, ServiceError};
+
+/// The documents of a plan that enter the engine in one turn, which other invoices wait for. See `journal/import.md`.
+const CHUNK_DOCUMENT_COUNT: usize = 32;
+/// Leaves the engine and the disk to other invoices between two chunks.
+const CHUNK_PAUSE: Duration = Duration::from_millis(4);
+
+/// Keeps other plans out until the engine has the documents of this one, so that the next plan sees them.
+pub struct PlanGuard(#[expect(dead_code, reason = "only its drop matters")] OwnedMutexGuard<()>);
+
+impl Service {
+    /// Issues the documents that `build` derives from the node, in order on each trustline and before anything else
+    /// changes the node. Returns one result for each item of `build`.
+    pub async fn submit_documents<D: Into<Submission>, E: From<ServiceError> + Send + 'static>(
+        &self,
+        build: impl FnOnce(&Node) -> Vec<Result<(LinkId, D), E>> + Send + 'static,
+    ) -> Vec<Result<Receipt, E>> {
+        let (sender, submitted) = oneshot::channel::<Vec<_>>();
+        let list_submissions = move |node: &Node| {
+            let mut submissions = Vec::new();
+            let mut add_submission = |(link, submission): (LinkId, D)| {
+                let submission = submission.into();
+                let (document, raises_limit) = (submission.document.clone(), submission.options.raises_limit);
+                submissions.push(Ok((link, submission)));
+                let was_pending = node.find_pending_match(link, &document).is_some();
+                SubmittedDocument { link, document, was_pending, raises_limit }
+            };
+            sender.send(build(node).into_iter().map(|item| item.map(&mut add_submission)).collect()).ok();
+            submissions
+        };
+        let (results, timing) = self.engine.submit_with_timing::<_, SubmitError>(list_submissions).await;
+        let submitted = submitted.await.unwrap_or_default();
+        if results.iter().all(|result| *result == Ok(DocumentState::Saved))
+            && submitted.iter().flatten().all(|item| item.document.get_kind() != DocumentKind::Hold)
+        {
+            // The usual answer needs no further turn of the engine.
+            let receipt = Receipt { timing, ..DocumentState::Saved.into() };
+            return submitted.into_iter().map(|item| item.map(|_| receipt.clone())).collect();
+        }
+        let build_receipts = move |node: &Node| {
+            let mut results = results.into_iter();
+            let mut take_result = || results.next().expect("each document has a result");
+            submitted.into_iter().map(|item| Ok(item?.build_receipt(node, take_result())?)).collect()
+        };
+        self.engine.look_up(build_receipts).await
+    }
+
+    /// Waits until no other plan is between its first read and its submission.
+    pub async fn start_plan(&self) -> PlanGuard {
+        PlanGuard(self.plan_lock.clone().lock_owned().await)
+    }
+
+    /// Issues any number of `documents` in order, and returns the result of each. It submits them in chunks, between which
+    /// other requests are served. No chunk waits for the answers to an earlier one, so a silent peer delays no other.
+    pub async fn submit_plan<D: Into<Submission> + Send + 'static>(
+        self: &Arc<Self>,
+        guard: PlanGuard,
+        documents: impl IntoIterator<Item = (LinkId, D)>,
+    ) -> Result<Vec<Result<DocumentState, ServiceError>>, ServiceError> {
+        let (mut documents, mut tasks) = (documents.into_iter().peekable(), Vec::new());
+        while documents.peek().is_some() {
+            let chunk = Vec::from_iter(documents.by_ref().take(CHUNK_DOCUMENT_COUNT).map(Ok));
+            let (service, (sender, is_submitted)) = (self.clone(), oneshot::channel::<()>());
+            let take_chunk = move |_: &Node| {
+                drop(sender);
+                chunk
+            };
+            tasks.push(tokio::spawn(async move {
+                let receipts = service.submit_documents::<D, ServiceError>(take_chunk).await;
+                Vec::from_iter(receipts.into_iter().map(|receipt| Ok(receipt?.get_document_state())))
+            }));
+            is_submitted.await.ok();
+            if documents.peek().is_some() {
+                tokio::time::sleep(CHUNK_PAUSE).await;
+            }
+        }
+        drop(guard);
+        let mut results = Vec::new();
+        for task in tasks {
+            results.extend(task.await.map_err(ServiceError::internal)?);
+        }
+        Ok(results)
+    }
+}
