@@ -1,4 +1,4 @@
-//! `sinbrook import` and `sinbrook bank-statement`.
+//! `sinbrook import`.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -9,7 +9,6 @@ use anyhow::{Context, bail, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use sinbrook_books::import::bank::parse_statement;
 use sinbrook_books::import::{ColumnLayout, FormatOptions, MAX_DOCUMENT_COUNT, MAX_FILE_BYTES, parse_file};
 use sinbrook_node::api::Batch;
 use sinbrook_node::api::status::Status;
@@ -80,17 +79,6 @@ pub struct Arguments {
     input: FileArguments,
 }
 
-/// The arguments of `sinbrook bank-statement`. The serialized fields are query parameters.
-#[derive(clap::Args, Serialize)]
-pub struct BankArguments {
-    /// The bank account, if the files do not name it
-    #[arg(long, value_name = "IBAN")]
-    account: Option<String>,
-    #[command(flatten)]
-    #[serde(flatten)]
-    input: FileArguments,
-}
-
 /// Files that are sent as one request.
 #[derive(Default)]
 struct Upload {
@@ -125,29 +113,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     input.print_results(uploads.iter().enumerate().map(get_reports), &columns)
 }
 
-/// Imports each bank statement in turn. A malformed one fails the command before anything is posted.
-pub fn import_bank_statements(arguments: BankArguments) -> anyhow::Result<()> {
-    let input = &arguments.input;
-    let columns = ["row", "value_date", "counterparty", "amount", "currency", "reference", "invoices", "transfer"];
-    if !input.needs_node() {
-        let read_statement = |bytes: &[u8], format: &_| Ok(serde_json::to_value(parse_statement(bytes, format)?)?);
-        return input.print_reports(&input.map_files(FormatOptions::default(), read_statement)?, &columns);
-    }
-    let client = input.connection.connect()?;
-    let files = input.map_files(read_node_format(&client)?, |bytes, format| {
-        input.check_layout(&parse_statement(bytes, format)?.column_layout)?;
-        Ok(bytes.to_vec())
-    })?;
-    let query = build_query(&arguments)?;
-    let post_file = |(bytes, path): (&Vec<u8>, &PathBuf)| {
-        let report = client.post_bytes("/v1/bank-statements", &borrow_query(&query), bytes);
-        Ok(vec![report.with_context(|| path.display().to_string())?])
-    };
-    input.print_results(files.iter().zip(&input.files).map(post_file), &columns)
-}
-
 /// Returns the options that the node adds to those of a request.
-fn read_node_format(client: &Client) -> anyhow::Result<FormatOptions> {
+pub(crate) fn read_node_format(client: &Client) -> anyhow::Result<FormatOptions> {
     let Status { currency, .. } = client.get("/v1/status", &[])?;
     let confirmed_layouts = client.get("/v1/imports/layouts", &[])?;
     Ok(FormatOptions { confirmed_layouts, default_currency: Some(currency), ..FormatOptions::default() })
@@ -185,16 +152,16 @@ fn build_uploads(arguments: &Arguments, client: &Client) -> anyhow::Result<Vec<U
 }
 
 impl FileArguments {
-    fn needs_node(&self) -> bool {
+    pub(crate) fn needs_node(&self) -> bool {
         !self.dry_run || self.connection.is_given()
     }
 
-    fn check_layout(&self, layout: &ColumnLayout) -> anyhow::Result<()> {
+    pub(crate) fn check_layout(&self, layout: &ColumnLayout) -> anyhow::Result<()> {
         Ok(if self.dry_run { Ok(()) } else { layout.check_confirmed() }?)
     }
 
     /// Prints the reports of `requests`, up to the first that fails. The earlier ones have been posted by then.
-    fn print_results(
+    pub(crate) fn print_results(
         &self,
         mut requests: impl Iterator<Item = anyhow::Result<Vec<Value>>>,
         columns: &[&str],
@@ -211,7 +178,7 @@ impl FileArguments {
     }
 
     /// Returns the result of `convert` for the content of each file. An error names the file.
-    fn map_files<T>(
+    pub(crate) fn map_files<T>(
         &self,
         FormatOptions { confirmed_layouts, default_currency, .. }: FormatOptions,
         mut convert: impl FnMut(&[u8], &FormatOptions) -> anyhow::Result<T>,
@@ -228,7 +195,7 @@ impl FileArguments {
     }
 
     /// Prints `reports` and the number of rows in each state. It fails if a row needs the user.
-    fn print_reports(&self, reports: &[Value], columns: &[&str]) -> anyhow::Result<()> {
+    pub(crate) fn print_reports(&self, reports: &[Value], columns: &[&str]) -> anyhow::Result<()> {
         let mut state_counts = BTreeMap::<&str, usize>::new();
         for report in reports {
             for (list, default_state) in [("items", "read"), ("refused", "refused"), ("skipped", "skipped")] {

@@ -50,8 +50,6 @@ enum Command {
     Page(page::Arguments),
     /// Post the new invoices and credit notes of CSV, XML or PDF files, and hold those that are no longer open
     Import(import::Arguments),
-    /// Confirm the payments in camt or CSV bank statements
-    BankStatement(import::BankArguments),
     /// Generate workloads and run them on real node processes
     #[command(subcommand)]
     Testnet(testnet::Command),
@@ -89,7 +87,6 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Testnet(command) => testnet::run_command(command),
         Command::Init(arguments) => init::run_command(arguments),
         Command::Page(arguments) => page::run_command(arguments),
-        Command::BankStatement(arguments) => import::import_bank_statements(arguments),
         Command::Import(arguments) => import::run_command(arguments),
         Command::Run(arguments) => run::run_command(arguments),
         Command::Simulate(arguments) => simulate::run_command(arguments),

@@ -11,6 +11,8 @@ use super::dates::{DateOrder, is_date, parse_date};
 use super::error::ImportError;
 use super::field::Field;
 use super::format::FormatOptions;
+use super::invoices::side::split_sign_suffix;
+use super::item::FileSide;
 use super::vocabulary::VOCABULARY;
 use crate::table::{
     Column, DecimalError, DecimalSeparator, Row, Table, TableError, denotes_currency, find_currency, has_two_decimals,
@@ -24,6 +26,8 @@ pub(super) struct CellReader<'a> {
     /// The columns whose values do not fit their names.
     pub implausible_columns: Vec<Column<'a>>,
     pub date_order: Option<DateOrder>,
+    /// The side of a file of invoices, which gives the suffixes `Dr` and `Cr` their signs.
+    pub side: Option<FileSide>,
     decimal_separator: Option<DecimalSeparator>,
     /// The currency of a row that names none.
     default_currency: Option<&'a str>,
@@ -38,6 +42,7 @@ impl<'a> CellReader<'a> {
             columns,
             implausible_columns: Vec::new(),
             date_order: None,
+            side: mapping.is_for_invoices().then_some(FileSide::Receivables),
             decimal_separator: None,
             default_currency,
         };
@@ -50,8 +55,9 @@ impl<'a> CellReader<'a> {
         self.date_order = (options.date_order)
             .or_else(|| self.find_evidence(Field::is_date, DateOrder::infer))
             .or_else(|| self.has_german_bank_dates().then_some(DateOrder::DayFirst));
+        let infer_separator = |text: &str| DecimalSeparator::infer(split_sign_suffix(text).0);
         self.decimal_separator =
-            options.decimal_separator.or_else(|| self.find_evidence(Field::is_amount, DecimalSeparator::infer));
+            options.decimal_separator.or_else(|| self.find_evidence(Field::is_amount, infer_separator));
     }
 
     /// Returns whether a German bank's column has a date with dots, which is `28.12.26` or `28.12.2026` in any case.
@@ -210,6 +216,10 @@ impl<'a> CellReader<'a> {
     }
 
     pub fn parse_amount(&self, row: &Row, field: Field, text: &str) -> Result<Amount, TableError> {
+        if let ((digits, Some(positive_side)), Some(side)) = (split_sign_suffix(text), self.side) {
+            let amount = self.parse_amount(row, field, digits)?;
+            return Ok(if positive_side == side { amount } else { -amount });
+        }
         let has_no_decimals = || {
             let currency = self.read_currency(row, field);
             currency.as_deref().into_iter().chain(self.default_currency).any(|code| get_decimal_count(code) == 0)

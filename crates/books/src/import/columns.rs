@@ -11,6 +11,7 @@ use super::dates::is_date;
 use super::error::{ImportError, MAX_LINE_COUNT};
 use super::field::Field;
 use super::format::FormatOptions;
+use super::invoices::side::split_sign_suffix;
 use super::layout::ColumnLayout;
 use super::vocabulary::{RowStatus, VOCABULARY, WordList, fold_word};
 use crate::table::{
@@ -69,6 +70,11 @@ impl<'a> ColumnMapping<'a> {
         known_names: &'static BTreeMap<Field, WordList>,
     ) -> Result<Self, ImportError> {
         Ok(Self { options, known_names, given_names: parse_pairs(options.columns.as_ref())? })
+    }
+
+    /// Returns whether the known names are those of a file of invoices, and not of a bank statement.
+    pub fn is_for_invoices(&self) -> bool {
+        std::ptr::eq(self.known_names, &VOCABULARY.invoice_columns)
     }
 
     /// Returns whether the owner named a column for `field`, or declared that it has none.
@@ -309,7 +315,9 @@ fn classify_value(text: &str) -> ValueType {
             }
         }
         _ if is_date(text) => ValueType::Date,
-        _ if !matches!(parse_decimal(text, None), Err(DecimalError::Invalid(_))) => ValueType::Amount,
+        _ if !matches!(parse_decimal(split_sign_suffix(text).0, None), Err(DecimalError::Invalid(_))) => {
+            ValueType::Amount
+        }
         _ if VOCABULARY.get_status(text) != RowStatus::Unknown => ValueType::Text,
         _ if (2..=3).contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_uppercase()) => ValueType::Region,
         _ => ValueType::Text,

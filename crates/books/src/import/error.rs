@@ -5,7 +5,7 @@ use crate::table::TableError;
 /// The largest file that is read.
 pub const MAX_FILE_BYTES: usize = 32 << 20;
 /// The largest number of posted and skipped documents in one file.
-pub const MAX_DOCUMENT_COUNT: usize = 100_000;
+pub const MAX_DOCUMENT_COUNT: usize = 200_000;
 /// The largest number of lines in a CSV file: about twice the rows of a spreadsheet.
 pub(super) const MAX_LINE_COUNT: usize = 2_000_000;
 
@@ -47,6 +47,12 @@ pub enum ImportError {
          repeat the import with --confirm-layout, or else name their fields, as in --columns \"status=NAME\""
     )]
     UnconfirmedLayout(String),
+    /// The owner has not said whether the file lists receivables or payables.
+    #[error(
+        "nothing is posted, because the side of the file is not known: {0}; repeat the import with \
+         --side receivables if it lists what customers owe to this firm, or with --side payables"
+    )]
+    UnconfirmedSide(String),
     /// A CSV row is malformed or ambiguous.
     #[error(transparent)]
     Table(#[from] TableError),

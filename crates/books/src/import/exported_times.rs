@@ -43,7 +43,8 @@ impl ExportedTimes {
         self
     }
 
-    pub(super) fn contains(&self, time: Time) -> bool {
+    /// Returns whether a period has `time`.
+    pub fn contains(&self, time: Time) -> bool {
         self.0.iter().any(|&(first_time, last_time)| (first_time..=last_time).contains(&time))
     }
 }

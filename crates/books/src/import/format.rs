@@ -9,6 +9,7 @@ use utoipa::IntoParams;
 
 use super::dates::DateOrder;
 use super::error::{ImportError, MAX_FILE_BYTES};
+use super::item::FileSide;
 use super::xml;
 use crate::table::{DecimalSeparator, decode_text};
 
@@ -35,6 +36,10 @@ pub struct FormatOptions {
     /// that and `columns` for this header.
     #[serde(default)]
     pub confirm_layout: bool,
+    /// Whether a file of invoices lists `receivables` or `payables`. Unless it is a preview, the node remembers that for
+    /// a file whose side needed confirmation.
+    #[param(inline)]
+    pub side: Option<FileSide>,
     /// What the node remembers.
     #[serde(skip)]
     pub confirmed_layouts: ConfirmedLayouts,

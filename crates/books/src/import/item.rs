@@ -1,16 +1,17 @@
 //! The content of a file of invoices, whatever its format.
 
 use std::collections::{BTreeSet, HashSet};
+use std::fmt;
 
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::DocumentKind;
 use utoipa::ToSchema;
 
+use super::error::ImportError;
 use super::field::Layout;
+use super::invoices::side::SideDecision;
 use super::layout::ColumnLayout;
-use super::notes::{Correction, SkipCause};
 use crate::numbers::get_number_key;
 
 /// The direction in which a document moves the counterparty's debt.
@@ -25,14 +26,15 @@ pub enum ItemKind {
     CreditNote,
 }
 
-/// The document that books a difference between a file and the node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// Which of this firm's two accounts with each counterparty a file lists.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
-pub enum SettlementKind {
-    /// The invoice is paid.
-    Payment,
-    /// The invoice is cancelled, credited or written off.
-    CreditNote,
+pub enum FileSide {
+    /// What customers owe to this firm.
+    #[default]
+    Receivables,
+    /// What this firm owes to its suppliers.
+    Payables,
 }
 
 /// Whether a file shows a document as owed.
@@ -41,9 +43,20 @@ pub(super) enum ItemStatus {
     #[default]
     Open,
     /// Nothing is owed, for this reason.
-    Closed(String),
+    Closed(Closure, String),
     /// The file does not prove what is owed, for this reason.
     Unclear(String),
+}
+
+/// What has closed a document.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Closure {
+    /// Payments or credits.
+    Paid,
+    /// It is a draft, void, written off, or paid at a cash register, so no source has a payment for it.
+    Void,
+    /// A corrected invoice, which may replace it or add to it.
+    Corrected,
 }
 
 /// A document as a file states it.
@@ -79,6 +92,9 @@ pub struct ImportItem {
     pub due_date: Option<Date>,
     /// The number of the invoice that a credit note corrects.
     pub invoice: Option<String>,
+    /// Why its money may move without a transfer by the customer. That keeps an invoice out of clearing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub exclusion: Option<String>,
     /// The numbers of the invoices that a credit note corrects, if it has several. The share of each is unknown.
     #[serde(skip)]
     pub(super) shared_invoices: Vec<String>,
@@ -91,41 +107,11 @@ pub struct ImportItem {
     /// The file has a column of paid amounts.
     #[serde(skip)]
     pub(super) has_paid_amount: bool,
-    /// `total` exceeds `amount` only by what an e-invoice states as prepaid.
+    /// By its type or its prepaid amount, an earlier invoice may have a part of its total.
     #[serde(skip)]
-    pub(super) is_prepaid: bool,
-    /// By its type, its total may include those of earlier invoices.
-    #[serde(skip)]
-    pub(super) may_be_cumulative: bool,
-    /// By its type, the total of a later invoice may include it.
-    #[serde(skip)]
-    pub(super) is_advance: bool,
-    /// The user has declared that it has only its own work, and that no saved invoice includes it.
-    #[serde(skip)]
-    pub(super) is_separate: bool,
+    pub(super) may_overlap: bool,
     #[serde(skip)]
     pub(super) status: ItemStatus,
-    /// What has lowered the open amount, if the file shows that.
-    #[serde(skip)]
-    pub(super) settlement: Option<SettlementKind>,
-    /// It is void or written off.
-    #[serde(skip)]
-    pub(super) is_cancelled: bool,
-    /// The file has a column for the means of payment, or the user has declared that it has none.
-    #[serde(skip)]
-    pub(super) has_payment_method: bool,
-    /// Why its money may not come by the customer's transfer to this firm.
-    #[serde(skip)]
-    pub(super) skip_cause: Option<SkipCause>,
-    /// The corrected e-invoice that has closed it.
-    #[serde(skip)]
-    pub(super) correction: Option<Correction>,
-    /// It is closed only as a precaution, so no document is suggested for its hold.
-    #[serde(skip)]
-    pub(super) may_be_owed: bool,
-    /// What an earlier file says against it. It counts only if the document is new.
-    #[serde(skip)]
-    pub(super) contradiction: Option<String>,
 }
 
 /// A row or document that is not posted.
@@ -148,6 +134,7 @@ pub struct SkippedItem {
 #[derive(Clone, Debug, Default)]
 pub struct ParsedFile {
     pub(super) layout: Layout,
+    pub(super) side: SideDecision,
     /// Invoices and credit notes of every status, in the order of the file.
     pub(super) items: Vec<ImportItem>,
     /// Customers' payments that no open amount in the file accounts for.
@@ -164,6 +151,8 @@ pub struct ParsedFile {
 pub struct FileListing {
     /// The recognized format.
     pub layout: Layout,
+    /// The side that it most likely lists. A warning says if that needs confirmation.
+    pub side: FileSide,
     /// The open documents.
     pub items: Vec<ImportItem>,
     /// The documents whose debt the file does not prove.
@@ -177,6 +166,18 @@ pub struct FileListing {
     pub warnings: Vec<String>,
 }
 
+impl FileSide {
+    pub(super) fn parse_name(name: &str) -> Option<Self> {
+        [Self::Receivables, Self::Payables].into_iter().find(|side| side.to_string() == name)
+    }
+}
+
+impl fmt::Display for FileSide {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
 impl ImportItem {
     /// Turns a document with a negative amount into one of the other kind, and closes one without an amount.
     pub(super) fn normalize_sign(mut self) -> Self {
@@ -184,9 +185,9 @@ impl ImportItem {
             self.kind = if self.kind == ItemKind::Invoice { ItemKind::CreditNote } else { ItemKind::Invoice };
         }
         if self.amount == Amount::ZERO && self.status == ItemStatus::Open {
-            self.status = ItemStatus::Closed("nothing is left to pay".into());
+            self.status = ItemStatus::Closed(Closure::Paid, "nothing is left to pay".into());
         }
-        if let ItemStatus::Closed(_) = self.status {
+        if let ItemStatus::Closed(..) = self.status {
             // An open amount of zero says nothing about the total.
             let amount = std::mem::take(&mut self.amount);
             self.total = self.total.or((amount != Amount::ZERO || !self.has_open_amount).then_some(amount));
@@ -211,17 +212,13 @@ impl ImportItem {
 
     /// Returns whether payments or credits have closed it.
     pub(super) fn is_paid(&self) -> bool {
-        matches!(self.status, ItemStatus::Closed(_)) && self.settlement.is_some() && !self.is_cancelled
+        matches!(self.status, ItemStatus::Closed(Closure::Paid, _))
     }
 
     /// Returns whether it is an open invoice whose file would not show a part payment.
     pub(super) fn may_hide_payment(&self) -> bool {
         (self.kind, &self.status) == (ItemKind::Invoice, &ItemStatus::Open)
             && !(self.has_open_amount || self.has_paid_amount)
-    }
-
-    pub(super) fn get_document_kind(&self) -> DocumentKind {
-        if self.kind == ItemKind::Invoice { DocumentKind::Invoice } else { DocumentKind::CreditNote }
     }
 
     pub(super) fn to_skipped(&self, reason: &str) -> SkippedItem {
@@ -242,32 +239,65 @@ impl ParsedFile {
         self.items.len() + self.skipped.len()
     }
 
+    /// Returns whether it has e-invoices, which show no payment that followed their issue.
+    pub fn is_e_invoice(&self) -> bool {
+        matches!(self.layout, Layout::Ubl | Layout::Cii)
+    }
+
+    /// Returns the side that it lists, or most likely lists while that needs confirmation.
+    pub fn get_side(&self) -> FileSide {
+        self.side.side
+    }
+
+    /// Fails if its side needs confirmation.
+    pub fn check_side_confirmed(&self) -> Result<(), ImportError> {
+        self.side.question.clone().map_or(Ok(()), |cause| Err(ImportError::UnconfirmedSide(cause)))
+    }
+
+    /// Returns the entries to add to the node's [`ConfirmedLayouts`](super::ConfirmedLayouts).
+    pub fn list_confirmations(&self) -> impl Iterator<Item = (String, String)> {
+        self.column_layout.confirmation.clone().into_iter().chain(self.side.confirmation.clone())
+    }
+
+    /// Returns a message for each counterparty with an allocated receipt and an invoice that would not show it.
+    pub(super) fn list_hidden_payments(&self) -> impl Iterator<Item = (&ImportItem, String)> {
+        let flagged_items =
+            self.items.iter().filter(|item| !self.allocated_payments.is_empty() && item.may_hide_payment());
+        let flagged_names: HashSet<_> = flagged_items.map(|item| &item.counterparty).collect();
+        let mut listed_names = BTreeSet::new();
+        let payments = (self.allocated_payments.iter())
+            .filter(move |item| flagged_names.contains(&item.counterparty) && listed_names.insert(&item.counterparty));
+        payments.map(|item| {
+            let name = &item.counterparty;
+            (
+                item,
+                format!(
+                    "an allocated receipt of {name:?} may have paid a part of an open invoice; export the paid amounts"
+                ),
+            )
+        })
+    }
+
     /// Sorts the documents by their status.
     pub fn into_listing(self) -> FileListing {
+        let describe_payment = |ImportItem { counterparty, amount, .. }: &ImportItem| {
+            format!("{counterparty:?} has {amount} of unapplied payments or credits, and owes that much less")
+        };
+        let mut warnings = Vec::from_iter(self.check_side_confirmed().err().map(|error| error.to_string()));
+        warnings.extend(self.payments.iter().map(describe_payment));
+        warnings.extend(self.list_hidden_payments().map(|(_, message)| message));
         let Self { layout, mut skipped, column_layout, .. } = self;
-        let describe_payment = |item: &ImportItem| describe_unapplied_amount(&item.counterparty, item.amount);
-        let mut warnings: Vec<_> = self.payments.iter().map(describe_payment).collect();
-        let flagged: HashSet<_> =
-            self.items.iter().filter(|item| item.may_hide_payment()).map(|item| &item.counterparty).collect();
-        let payers: BTreeSet<_> = self.allocated_payments.iter().map(|item| &item.counterparty).collect();
-        warnings.extend(payers.into_iter().filter(|name| flagged.contains(name)).map(|name| {
-            format!("an allocated receipt of {name:?} may have paid a part of an open invoice; export the paid amounts")
-        }));
         let (mut items, mut refused) = (Vec::new(), Vec::new());
         for item in self.items {
             warnings
                 .extend(item.payee.first().map(|payee| format!("{:?} is owed to the payee {payee:?}", item.number)));
             match &item.status {
                 ItemStatus::Open => items.push(item),
-                ItemStatus::Closed(reason) => skipped.push(item.to_skipped(reason)),
+                ItemStatus::Closed(_, reason) => skipped.push(item.to_skipped(reason)),
                 ItemStatus::Unclear(reason) => refused.push(item.to_skipped(reason)),
             }
         }
         skipped.sort_by_key(|item| item.row);
-        FileListing { layout, items, refused, skipped, column_layout, warnings }
+        FileListing { layout, side: self.side.side, items, refused, skipped, column_layout, warnings }
     }
-}
-
-pub(super) fn describe_unapplied_amount(counterparty: &str, amount: Amount) -> String {
-    format!("{counterparty:?} has {amount} of unapplied payments or credits, and owes that much less")
 }

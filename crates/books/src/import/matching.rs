@@ -15,13 +15,14 @@ const MAX_NAME_WORD_COUNT: usize = 8;
 
 /// Finds trustlines by account code, in any letter case, or else by the letters and digits of the peer's name.
 #[derive(Default)]
-pub(super) struct CounterpartyIndex {
+pub struct CounterpartyIndex {
     links_by_code: HashMap<String, LinkId>,
     /// By the name without its legal form.
     peers_by_name: HashMap<String, Vec<(LinkId, String)>>,
 }
 
 impl CounterpartyIndex {
+    /// Adds the trustline of `link`.
     pub fn add_trustline(&mut self, link: LinkId, peer_name: &str, account_code: Option<&str>) {
         self.links_by_code.extend(account_code.map(|code| (fold_case(code), link)));
         let (base_name, _) = split_legal_form(peer_name);

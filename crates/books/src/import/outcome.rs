@@ -1,8 +1,7 @@
 //! The result of one row of a file.
 
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::ledger::{Document, Rejection};
-use sinbrook_protocol::{LinkId, TrustlineId};
+use sinbrook_protocol::TrustlineId;
 use utoipa::ToSchema;
 
 /// What has happened to a row.
@@ -51,38 +50,11 @@ pub struct RowOutcome {
     /// Why it is refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<RowError>,
-    /// The index of its [`Submission`] in the [`Plan`].
-    #[serde(skip)]
-    pub submission_index: Option<usize>,
-}
-
-/// A document that an import issues.
-#[derive(Clone, Debug)]
-pub struct Submission {
-    /// Its trustline.
-    pub link: LinkId,
-    /// The document, or why the trustline would refuse it.
-    pub document: Result<Document, Rejection>,
-}
-
-/// The comparison of files with the node. A preview shows it, and a post also issues its documents.
-#[derive(Clone, Debug)]
-pub struct Plan<Report> {
-    /// The results that are known without posting.
-    pub report: Report,
-    /// The documents, in the order in which each trustline must get them.
-    pub submissions: Vec<Submission>,
-}
-
-impl<Report> Plan<Report> {
-    /// Returns the plan with its report in another form.
-    pub fn map_report<Other>(self, convert: impl FnOnce(Report) -> Other) -> Plan<Other> {
-        Plan { report: convert(self.report), submissions: self.submissions }
-    }
 }
 
 impl RowError {
-    pub(super) fn new(code: &str, message: impl Into<String>) -> Self {
+    /// Returns the error with `code` and `message`.
+    pub fn new(code: &str, message: impl Into<String>) -> Self {
         Self { code: code.into(), message: message.into() }
     }
 }
@@ -93,7 +65,8 @@ impl RowOutcome {
         (self.state, self.error) = (ImportState::Refused, Some(error));
     }
 
-    pub(super) fn set_state(&mut self, state: ImportState, message: String) {
+    /// Sets `state`, and the `message` that explains it.
+    pub fn set_state(&mut self, state: ImportState, message: String) {
         (self.state, self.message) = (state, Some(message));
     }
 }

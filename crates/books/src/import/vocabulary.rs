@@ -24,6 +24,7 @@ pub(super) struct Vocabulary {
     pub layouts: Vec<KnownLayout>,
     pub words: Words,
     types: BTreeMap<RowType, WordList>,
+    purchase_types: BTreeMap<RowType, WordList>,
     statuses: BTreeMap<RowStatus, WordList>,
     months: BTreeMap<String, WordList>,
 }
@@ -62,13 +63,13 @@ pub(super) struct Words {
     pub refunds: WordList,
     pub overpayments: WordList,
     pub subtractions: WordList,
+    pub transfer_labels: WordList,
     pub banks: WordList,
     pub german_bank_dates: WordList,
     pub bank_details: WordList,
     pub instalments: WordList,
     pub customer_initiated: WordList,
     pub terms_columns: WordList,
-    pub credit_terms: WordList,
     pub collection_terms: WordList,
     pub exchange_rates: WordList,
     pub tax_rates: WordList,
@@ -85,17 +86,14 @@ pub(super) struct Words {
     pub other_parties: WordList,
     pub factor_names: WordList,
     pub offset_methods: WordList,
-    pub general_references: WordList,
-    pub transfer_labels: WordList,
-    pub remark_columns: WordList,
     pub neutral_parties: WordList,
     pub settlement_phrases: WordList,
-    pub receipt_phrases: WordList,
-    pub deliveries: WordList,
-    pub payment_connectors: WordList,
     pub adjustments: WordList,
-    pub qualifiers: WordList,
-    pub purchase_titles: WordList,
+    pub purchase_words: WordList,
+    pub sales_words: WordList,
+    pub title_words: WordList,
+    pub name_markers: WordList,
+    pub supplier_numbers: WordList,
     pub other_titles: WordList,
     pub conjunctions: WordList,
     pub currency_titles: WordList,
@@ -122,6 +120,8 @@ pub(super) enum RowType {
 pub(super) enum RowStatus {
     Open,
     PartlyPaid,
+    /// It is owed, but disputed, assigned or being collected.
+    Excluded,
     Unknown,
     Paid,
     Draft,
@@ -168,6 +168,11 @@ impl WordList {
 impl Vocabulary {
     pub fn find_type(&self, text: &str) -> Option<RowType> {
         find_key(&self.types, text).copied()
+    }
+
+    /// Returns the type that `text` has in a list of payables, if it is a name for a supplier's document.
+    pub fn find_purchase_type(&self, text: &str) -> Option<RowType> {
+        find_key(&self.purchase_types, text).copied()
     }
 
     pub fn find_month(&self, text: &str) -> Option<i8> {

@@ -76,12 +76,6 @@ pub(super) fn list_texts(parent: Node, paths: &[&str]) -> Vec<String> {
     paths.iter().flat_map(|path| find_elements(parent, path)).filter_map(read_text).collect()
 }
 
-/// Does the same, and keeps the line breaks.
-pub(super) fn list_multiline_texts(parent: Node, paths: &[&str]) -> Vec<String> {
-    let join_lines = |element| Vec::from_iter(read_raw_text(element).trim().lines().map(str::trim)).join("\n");
-    paths.iter().flat_map(|path| find_elements(parent, path)).map(join_lines).collect()
-}
-
 pub(super) fn find_text(parent: Node, paths: &[&str]) -> Option<String> {
     list_texts(parent, paths).into_iter().next()
 }
@@ -106,9 +100,6 @@ pub(super) fn describe_missing(path: &str) -> String {
 
 /// Returns the text of an element, which comments may interrupt, with its white space collapsed.
 fn read_text(element: Node) -> Option<String> {
-    Some(read_raw_text(element).split_whitespace().collect::<Vec<_>>().join(" ")).filter(|text| !text.is_empty())
-}
-
-fn read_raw_text(element: Node) -> String {
-    element.children().filter(Node::is_text).filter_map(|child| child.text()).collect()
+    let text: String = element.children().filter(Node::is_text).filter_map(|child| child.text()).collect();
+    Some(text.split_whitespace().collect::<Vec<_>>().join(" ")).filter(|text| !text.is_empty())
 }

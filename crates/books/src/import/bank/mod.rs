@@ -1,35 +1,20 @@
 //! Reads bank statements, and finds the trustlines and invoices that their transactions name.
 
-mod attribution;
-#[cfg(test)]
-mod attribution_tests;
 mod balances;
 mod batches;
 mod camt;
 mod csv;
-mod deducted_payments;
 mod direction;
-#[cfg(test)]
-mod evidence_tests;
-mod held_money;
-mod history;
-mod noted_transfers;
-mod payers;
-mod presumed_invoices;
 #[cfg(test)]
 mod spelling_tests;
 mod statement;
 mod status;
-mod stored_credits;
 #[cfg(test)]
 mod tests;
 mod text;
 mod unknown_columns;
 
-pub use attribution::{Attribution, attribute_transactions};
-pub use presumed_invoices::is_presumed_invoices_note;
 pub use statement::{BankLayout, BankStatement, BankTransaction, is_iban};
-pub use stored_credits::StoredCredits;
 pub use text::{list_clear_number_keys, list_invoice_keys, list_number_keys, names_other_invoice};
 
 use super::error::ImportError;

@@ -17,8 +17,6 @@ pub(super) struct RowAmounts {
     pub open: Option<Amount>,
     /// The total less the paid and the credited amount.
     pub unpaid: Option<Amount>,
-    /// Credits have lowered the open amount, and no payment has.
-    pub is_credited: bool,
 }
 
 /// Reads the amounts of one file's rows, in order.
@@ -230,8 +228,7 @@ impl AmountReader {
         if (open == total && open_name != total_name) || (open.is_none() && unpaid == Some(Amount::ZERO)) {
             open = unpaid;
         }
-        let is_unpaid = paid == Amount::ZERO && (credited > Amount::ZERO || cells.has_field(Field::PaidAmount));
-        Ok(RowAmounts { total, open, unpaid, is_credited: is_unpaid && total.is_some() && open != total })
+        Ok(RowAmounts { total, open, unpaid })
     }
 
     /// Fails if `balance` continues that of the previous row, as on an account statement.

@@ -14,10 +14,12 @@ use crate::import::error::{ImportError, check_document_count};
 use crate::import::field::Layout;
 use crate::import::item::{ImportItem, ItemKind, ItemStatus, ParsedFile};
 use crate::import::layout::ColumnLayout;
-use crate::import::receipts::TRANSACTION_SEPARATOR;
 use crate::import::vocabulary::{VOCABULARY, WordList, fold_word};
 use crate::numbers::{format_missing_number, get_number_key};
 use crate::table::{Column, Row, TableError, fold_case, to_nfc};
+
+/// Separates the reference of a receipt in Sage's files from its transaction number.
+const TRANSACTION_SEPARATOR: &str = " #";
 
 /// The rows that share a kind, a counterparty and a number.
 struct DocumentRows {
@@ -58,8 +60,8 @@ pub(super) fn parse_csv(text: Cow<str>, mut mapping: ColumnMapping) -> Result<Pa
     let mut cells = CellReader::new(&table, &mapping)?;
     let layout = apply_known_layout(&mut cells, &mapping);
     let mut reader = RowReader::new(cells, layout, &mapping)?;
-    let file =
-        ParsedFile { layout, column_layout: ColumnLayout::new(&reader.cells, &mapping), ..ParsedFile::default() };
+    let (side, column_layout) = (reader.side.clone(), ColumnLayout::new(&reader.cells, &mapping));
+    let file = ParsedFile { layout, side, column_layout, ..ParsedFile::default() };
     let is_transaction_column =
         |column: &Column| layout == Layout::Sage && VOCABULARY.words.transaction_numbers.contains(column.name);
     let transaction_column = table.get_header().list_columns().find(is_transaction_column);
@@ -173,7 +175,7 @@ fn raises_credit(document: &ImportItem, amount: Amount) -> bool {
     is_credit(document) && document.amount.0.signum() * amount.0.signum() >= 0
 }
 
-/// Gives an unclear credit note the most that it and `possible_lines` may add up to, because that amount is held.
+/// Gives an unclear credit note the most that it and `possible_lines` may add up to, because that amount leaves clearing.
 fn add_possible_lines(document: &mut ImportItem, possible_lines: Vec<Amount>) {
     for amount in possible_lines {
         if matches!(document.status, ItemStatus::Unclear(_)) && raises_credit(document, amount) {
@@ -184,7 +186,7 @@ fn add_possible_lines(document: &mut ImportItem, possible_lines: Vec<Amount>) {
 }
 
 impl RowMerger<'_> {
-    /// Adds `item` as unclear, under a number that every file with its row gives it, so that its amount is held once.
+    /// Adds `item` under a number that every file with its row gives it, so that its amount counts once.
     fn add_unnumbered_credit_note(&mut self, item: ImportItem) {
         let (amount, total) = (item.amount.abs(), item.total.map(Amount::abs));
         if amount == Amount::ZERO {
@@ -194,10 +196,7 @@ impl RowMerger<'_> {
         let count = self.unnumbered_counts.entry((fold_case(&item.counterparty), stem.clone())).or_default();
         *count += 1;
         let number = format!("{stem} #{count}");
-        let reason =
-            format!("it is a credit note without a number; issue it by hand as {number:?}, which ends its hold");
-        let status = ItemStatus::Unclear(reason);
-        self.file.items.push(ImportItem { kind: ItemKind::CreditNote, number, amount, total, status, ..item });
+        self.file.items.push(ImportItem { kind: ItemKind::CreditNote, number, amount, total, ..item });
     }
 
     fn add_row(&mut self, scope: AmountScope, mut item: ImportItem, row: &Row) -> Result<(), TableError> {
@@ -227,6 +226,7 @@ impl RowMerger<'_> {
         };
         document.total_sum += total;
         let first = &mut document.item;
+        first.exclusion = first.exclusion.take().or_else(|| item.exclusion.clone());
         let has_equal_terms = has_equal_terms(first, &item);
         // Without their transaction numbers, consecutive splits in Sage may be equal.
         let is_consecutive = std::mem::replace(&mut document.last_row_number, row.number) + 1 == row.number;
@@ -250,7 +250,7 @@ impl RowMerger<'_> {
                 (unclear @ ItemStatus::Unclear(_), _) | (_, unclear @ ItemStatus::Unclear(_)) => unclear.clone(),
                 _ => ItemStatus::Unclear(format!("row {} has the same number and another status", row.number)),
             };
-            // The amount of an unclear credit note is held, and only the sum of all lines shows a negative invoice.
+            // The amount of an unclear credit note leaves clearing, and only the sum of all lines shows a negative invoice.
             if has_equal_terms && is_line {
                 add_line_amounts(first, &item, row)?;
             } else if may_be_further_line {
@@ -259,10 +259,6 @@ impl RowMerger<'_> {
                 (first.amount, first.total) = (item.amount, item.total);
             }
         } else if has_equal_terms && is_line {
-            // A line that nothing has lowered says nothing about the kind of the reduction.
-            if first.total == Some(first.amount) && item.total != Some(item.amount) {
-                first.settlement = item.settlement;
-            }
             add_line_amounts(first, &item, row)?;
         } else if !has_equal_terms || (first.amount != item.amount && !has_line_scope) {
             document.conflicting_row.get_or_insert(row.number);
@@ -279,10 +275,11 @@ impl RowMerger<'_> {
         Ok(())
     }
 
-    fn into_file(mut self) -> Result<ParsedFile, TableError> {
-        for DocumentRows { mut item, total_sum, conflicting_row, possible_lines, .. } in self.documents {
+    fn into_file(self) -> Result<ParsedFile, TableError> {
+        let Self { mut file, documents, .. } = self;
+        let convert_rows = |DocumentRows { mut item, total_sum, conflicting_row, possible_lines, .. }| {
             // QuickBooks lists a transaction with its splits, which balance it.
-            let is_split = self.file.layout == Layout::Quickbooks && total_sum == 0;
+            let is_split = file.layout == Layout::Quickbooks && total_sum == 0;
             if let Some(row_number) = conflicting_row.filter(|_| !is_split) {
                 let (number, first_row) = (item.number, item.row.unwrap_or_default());
                 let cause =
@@ -294,9 +291,12 @@ impl RowMerger<'_> {
                 // Programs differ in the sign that they give to a credit note.
                 (item.amount, item.total) = (item.amount.abs(), item.total.map(Amount::abs));
             }
-            self.file.items.push(item.normalize_sign());
-        }
-        self.file.items.sort_by_key(|item| item.row);
-        Ok(self.file)
+            Ok(item.normalize_sign())
+        };
+        // Collecting reuses the memory of `documents`.
+        let mut items = documents.into_iter().map(convert_rows).collect::<Result<Vec<_>, _>>()?;
+        items.append(&mut file.items);
+        items.sort_unstable_by_key(|item| item.row);
+        Ok(ParsedFile { items, ..file })
     }
 }

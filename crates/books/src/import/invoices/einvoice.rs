@@ -3,17 +3,15 @@
 use roxmltree::Node;
 use sinbrook_protocol::Amount;
 
-use super::status::{find_payment_method_ambiguity, is_relevant_note};
+use super::status::find_method_exclusion;
 use super::syntax::{SYNTAXES, Syntax};
 use crate::import::columns::ColumnMapping;
 use crate::import::field::{Field, Layout};
-use crate::import::item::{ImportItem, ItemKind, ItemStatus, ParsedFile, SettlementKind};
+use crate::import::item::{Closure, FileSide, ImportItem, ItemKind, ItemStatus, ParsedFile};
 use crate::import::matching::is_same_firm;
-use crate::import::notes::{Correction, SkipCause};
 use crate::import::vocabulary::VOCABULARY;
 use crate::import::xml::{
-    describe_missing, find_elements, find_text, get_element, list_multiline_texts, list_texts, parse_document,
-    read_amount, read_date,
+    describe_missing, find_elements, find_text, get_element, list_texts, parse_document, read_amount, read_date,
 };
 
 /// A party has no more names and identifiers that matter. It bounds the comparison of two parties.
@@ -22,8 +20,8 @@ const MAX_PARTY_NAME_COUNT: usize = 32;
 const MAX_CORRECTED_COUNT: usize = 100;
 /// The types of the partial and final invoices of construction work, whose totals may be those of all work so far.
 const CUMULATIVE_TYPE_CODES: [&str; 3] = ["875", "876", "877"];
-/// The types of other partial invoices and of prepayment invoices, which those may include.
-const ADVANCE_TYPE_CODES: [&str; 2] = ["326", "386"];
+/// The category of UNTDID 5305 for VAT that the buyer pays to the state, as with Italy's split payment.
+const SPLIT_PAYMENT_CATEGORY: &str = "B";
 /// The business processes by which France marks an invoice of goods, services or both as paid.
 const PAID_PROCESS_CODES: [&str; 3] = ["B2", "S2", "M2"];
 /// The subject of UNTDID 4451 that marks a note as a factor's assignment clause.
@@ -38,6 +36,8 @@ enum DocumentType {
     Correction,
     /// The debt is assigned to a factor.
     Factored,
+    /// It repeats a sale that a cash register has recorded.
+    Receipt,
     /// It asks for no payment.
     Informational,
     Unknown,
@@ -49,7 +49,8 @@ impl DocumentType {
     fn from_code(code: &str) -> Self {
         match code.parse::<u16>().unwrap_or_default() {
             80 | 82 | 84 | 102 | 218 | 219 | 326 | 331 | 380 | 382 | 383 | 385..=389 | 394 => Self::Invoice,
-            500 | 527 | 575 | 623 | 633 | 751 | 780 | 817 | 875..=877 => Self::Invoice,
+            500 | 527 | 575 | 623 | 633 | 780 | 817 | 875..=877 => Self::Invoice,
+            751 => Self::Receipt,
             81 | 83 | 261 | 262 | 296 | 381 | 420 | 503 | 532 => Self::CreditNote,
             384 | 471 => Self::Correction,
             308 | 390 | 393 | 396 | 472 | 473 | 501 | 502 => Self::Factored,
@@ -61,6 +62,9 @@ impl DocumentType {
 
 /// Reads every e-invoice in `text`, also inside an envelope such as Peppol's `StandardBusinessDocument`.
 pub(super) fn parse_einvoices(text: &str, mapping: &ColumnMapping) -> Result<ParsedFile, String> {
+    if mapping.options.side == Some(FileSide::Payables) {
+        return Err("side is payables, but only a CSV export of the open bills can state those".into());
+    }
     let document = parse_document(text)?;
     let mut file = ParsedFile::default();
     for root in document.descendants() {
@@ -100,73 +104,55 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
         file.skipped.push(item.to_skipped(&reason));
         return Ok(());
     }
-    let has_type = |codes: &[&str]| codes.contains(&&*code) && item.kind == ItemKind::Invoice;
-    item.is_separate = mapping.is_given(Field::Kind);
-    item.is_advance = has_type(&ADVANCE_TYPE_CODES) || has_type(&CUMULATIVE_TYPE_CODES);
-    item.may_be_cumulative = has_type(&CUMULATIVE_TYPE_CODES) && !item.is_separate;
-    let is_cumulative = item.may_be_cumulative && item.total.is_none() && !references.is_empty();
-    let may_be_collected = item.amount > Amount::ZERO && !mapping.is_given(Field::PaymentMethod);
-    let payment_ambiguity = if may_be_collected { find_payment_ambiguity(root, syntax, &item, mapping)? } else { None };
-    let is_collected = payment_ambiguity.is_some() || document_type == DocumentType::Factored;
-    item.skip_cause = is_collected.then_some(SkipCause::Collected);
-    let ambiguity = match document_type {
-        DocumentType::Factored => Some(format!("its type {code} says that it is assigned to a factor")),
-        DocumentType::Unknown => Some(format!("its type code {code:?} is not that of an invoice or a credit note")),
+    let is_invoice = item.kind == ItemKind::Invoice;
+    item.may_overlap |= is_invoice && CUMULATIVE_TYPE_CODES.contains(&&*code) && !mapping.is_given(Field::Kind);
+    let may_be_collected = !mapping.is_given(Field::PaymentMethod);
+    item.exclusion = if may_be_collected { find_exclusion(root, syntax, is_invoice)? } else { None };
+    let paid_process = find_text(root, &[syntax.process]).filter(|code| PAID_PROCESS_CODES.contains(&&**code));
+    match document_type {
+        DocumentType::Factored => {
+            item.exclusion = Some(format!("its type {code} says that it is assigned to a factor"))
+        }
+        DocumentType::Unknown => {
+            item.status =
+                ItemStatus::Unclear(format!("its type code {code:?} is not that of an invoice or a credit note"));
+        }
         // A negative correction can only be a difference, and is a credit note like any negative invoice.
-        DocumentType::Correction if item.kind == ItemKind::Invoice => {
+        DocumentType::Correction if is_invoice => {
             file.items.extend(list_corrected_items(&item, references)?);
             return Ok(());
         }
-        _ if item.status != ItemStatus::Open => None,
-        _ if is_cumulative => Some(format!(
-            "its type {code} may include the preceding invoices, but it deducts none as prepaid; \
-             issue the amount that it adds by hand, or set --columns kind= if it includes none"
-        )),
-        _ => payment_ambiguity,
-    };
-    if let Some(ambiguity) = ambiguity {
-        (item.status, item.settlement) = (ItemStatus::Unclear(ambiguity), None);
+        DocumentType::Receipt if !mapping.is_given(Field::Kind) => {
+            let reason =
+                format!("its type {code} repeats a cash register's receipt; if it is owed, set --columns kind=");
+            item.status = ItemStatus::Closed(Closure::Void, reason);
+        }
+        _ if let Some(code) = paid_process.filter(|_| is_invoice && may_be_collected) => {
+            let reason = format!(
+                "by its business process {code} it is paid already; if it is not, set --columns payment_method="
+            );
+            item.status = ItemStatus::Closed(Closure::Void, reason);
+        }
+        _ => {}
     }
-    file.items.push(item);
+    file.items.push(item.normalize_sign());
     Ok(())
 }
 
-/// Returns why `item` may be paid, collected or refunded without a transfer by the customer.
-fn find_payment_ambiguity(
-    root: Node,
-    syntax: &Syntax,
-    item: &ImportItem,
-    mapping: &ColumnMapping,
-) -> Result<Option<String>, String> {
+/// Returns why the document may be paid, collected or refunded without a transfer by the customer.
+fn find_exclusion(root: Node, syntax: &Syntax, is_invoice: bool) -> Result<Option<String>, String> {
     let (header, settlement) = (get_element(root, syntax.header)?, get_element(root, syntax.settlement)?);
     let mandate = find_text(settlement, &[syntax.mandate]).map(|_| "direct debit".into());
     let card = find_text(settlement, &[syntax.card]).map(|_| "card".into());
     let mut methods = mandate.into_iter().chain(card).chain(list_texts(settlement, &[syntax.payment_means]));
-    let method_ambiguity = methods.find_map(|method| find_payment_method_ambiguity(&method));
-    if method_ambiguity.is_some() || item.kind == ItemKind::CreditNote {
-        return Ok(method_ambiguity);
-    }
-    let mut notes = list_multiline_texts(header, &[syntax.note])
-        .into_iter()
-        .chain(list_multiline_texts(settlement, syntax.payment_notes));
-    let subjects = list_texts(header, syntax.note_subject);
-    let note = notes.find(|note| {
-        // UBL has the subject code of a note in its text.
-        let subject = note.strip_prefix('#').and_then(|rest| rest.split_once('#')).map(|(code, _)| code);
-        subject == Some(ASSIGNMENT_SUBJECT_CODE) || is_relevant_note(note, item.is_prepaid)
-    });
-    let note = note.or_else(|| subjects.into_iter().find(|code| code == ASSIGNMENT_SUBJECT_CODE));
-    Ok(match find_text(root, &[syntax.process]).filter(|code| PAID_PROCESS_CODES.contains(&&**code)) {
-        Some(code) => Some(format!(
-            "by its business process {code} it is paid already; if it is not, set --columns payment_method="
-        )),
-        None => note.filter(|_| !mapping.is_given(Field::Note)).map(|note| {
-            format!(
-                "by its note {note:?} it may be assigned, collected by direct debit or paid; \
-                 if it is not, set --columns note="
-            )
-        }),
-    })
+    let is_assignment = |text: &String| {
+        let code = text.strip_prefix('#').and_then(|rest| rest.split_once('#')).map_or(&**text, |(code, _)| code);
+        is_invoice && code == ASSIGNMENT_SUBJECT_CODE
+    };
+    let is_assigned = list_texts(header, syntax.note_subject).iter().any(is_assignment);
+    let assignment =
+        is_assigned.then(|| format!("its note with the subject {ASSIGNMENT_SUBJECT_CODE} assigns it to a factor"));
+    Ok(methods.find_map(|method| find_method_exclusion(&method)).or(assignment))
 }
 
 /// Returns the invoices that `correction` replaces, as ones that are no longer owed as they were. Without `references`,
@@ -182,19 +168,11 @@ fn list_corrected_items(correction: &ImportItem, mut references: Vec<String>) ->
     );
     references.extend(references.is_empty().then(|| correction.number.clone()));
     let build_item = |original: String| ImportItem {
-        number: original.clone(),
+        number: original,
         amount: Amount::ZERO,
         total: None,
-        status: ItemStatus::Closed(reason.clone()),
-        settlement: None,
+        status: ItemStatus::Closed(Closure::Corrected, reason.clone()),
         issue_date: None,
-        may_be_owed: true,
-        correction: Some(Correction {
-            number: correction.number.clone(),
-            original,
-            amount: correction.amount,
-            date: correction.issue_date,
-        }),
         ..correction.clone()
     };
     Ok(references.into_iter().map(build_item).collect())
@@ -252,20 +230,38 @@ fn read_amounts(settlement: Node, syntax: &Syntax) -> Result<ImportItem, String>
     let advances: Result<Vec<_>, _> =
         find_elements(settlement, syntax.advance_payment).into_iter().map(read_amount).collect();
     let advance = Amount::sum_capped(advances?.into_iter().filter(|amount| *amount > Amount::ZERO));
-    // Rule BR-CO-16 of EN 16931.
-    let (status, settlement) = match total.filter(|total| amount > *total - prepaid) {
-        Some(total) => {
-            let reason = format!("its payable amount {amount} exceeds its total {total} less the prepaid {prepaid}");
-            (ItemStatus::Unclear(reason), None)
+    let buyer_tax = sum_buyer_taxes(settlement, syntax)?;
+    let status = match total.filter(|_| amount != Amount::ZERO) {
+        // Rule BR-CO-16 of EN 16931.
+        Some(total) if amount > total - prepaid => ItemStatus::Unclear(format!(
+            "its payable amount {amount} exceeds its total {total} less the prepaid {prepaid}"
+        )),
+        Some(total) if amount > Amount::ZERO && amount > total - advance => ItemStatus::Unclear(format!(
+            "it lists advance payments of {advance}, which its payable amount {amount} does not deduct"
+        )),
+        total
+            if buyer_tax > Amount::ZERO
+                && total.is_none_or(|total| amount.abs() > (total - prepaid).abs() - buyer_tax) =>
+        {
+            ItemStatus::Unclear(format!(
+                "the buyer withholds {buyer_tax} of tax or pays it to the state, and the payable amount {amount} may \
+                 include that; import it from an export of the open amounts, or issue it by hand"
+            ))
         }
-        None if amount > Amount::ZERO && total.is_some_and(|total| amount > total - advance) => {
-            let reason =
-                format!("it lists advance payments of {advance}, which its payable amount {amount} does not deduct");
-            (ItemStatus::Unclear(reason), None)
-        }
-        None => (ItemStatus::Open, Some(SettlementKind::Payment)),
+        _ => ItemStatus::Open,
     };
-    let total = (prepaid > Amount::ZERO && amount > Amount::ZERO).then(|| (amount + prepaid).min(Amount::MAX));
-    let (currency, is_prepaid) = (Some(currency.to_uppercase()), total.is_some());
-    Ok(ImportItem { amount, total, is_prepaid, currency, status, settlement, ..ImportItem::default() })
+    let total = (prepaid > Amount::ZERO && amount >= Amount::ZERO).then(|| (amount + prepaid).min(Amount::MAX));
+    let (currency, may_overlap) = (Some(currency.to_uppercase()), total.is_some());
+    Ok(ImportItem { amount, total, may_overlap, currency, status, ..ImportItem::default() })
+}
+
+/// Returns the tax that the buyer withholds or pays directly to the state.
+fn sum_buyer_taxes(settlement: Node, syntax: &Syntax) -> Result<Amount, String> {
+    let [subtotal_path, category_path, amount_path] = syntax.tax_subtotal;
+    let is_split = |subtotal: &Node| find_text(*subtotal, &[category_path]).as_deref() == Some(SPLIT_PAYMENT_CATEGORY);
+    let split_subtotals = find_elements(settlement, subtotal_path).into_iter().filter(is_split);
+    let elements = (syntax.withheld_tax.iter().flat_map(|path| find_elements(settlement, path)))
+        .chain(split_subtotals.flat_map(|subtotal| find_elements(subtotal, amount_path)));
+    let amounts: Result<Vec<_>, _> = elements.map(read_amount).collect();
+    Ok(Amount::sum_capped(amounts?.into_iter().map(Amount::abs)))
 }

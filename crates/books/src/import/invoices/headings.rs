@@ -2,7 +2,7 @@
 
 use sinbrook_protocol::Amount;
 
-use super::status::{MIN_KEYWORD_LETTERS, is_relevant_remark};
+use super::status::MIN_KEYWORD_LETTERS;
 use crate::import::cells::CellReader;
 use crate::import::columns::find_heading_currency;
 use crate::import::field::Field;
@@ -15,12 +15,8 @@ use crate::table::Row;
 pub(super) struct HeadingReader {
     /// The currency that a title or a footer gives to all amounts.
     pub currency: Option<String>,
-    /// A title such as `Aged Payables`.
-    purchase_title: Option<String>,
     /// A heading such as `Paid` or `Credit notes`, until one such as `Open` or `Invoices` follows.
     section_heading: Option<String>,
-    /// The one that a heading such as `Direct debit` has replaced.
-    previous_heading: Option<String>,
     has_kind_column: bool,
     own_name: String,
 }
@@ -39,10 +35,7 @@ impl HeadingReader {
                     || VOCABULARY.words.conjunctions.has_phrase_of(&title)
                     || VOCABULARY.words.exclusions.has_phrase_of(&title))
             {
-                reader.section_heading = Some(title.clone());
-            }
-            if VOCABULARY.words.purchase_titles.has_phrase_of(&title) {
-                reader.purchase_title = Some(title);
+                reader.section_heading = Some(title);
             }
         }
         reader
@@ -59,27 +52,17 @@ impl HeadingReader {
             }
             _ => (VOCABULARY.get_status(&heading), RowType::Invoice),
         };
-        if is_relevant_remark(&heading, true) {
-            self.previous_heading = self.section_heading.replace(heading);
-        } else if status != RowStatus::Unknown {
+        if status != RowStatus::Unknown {
             let is_other_type = row_type != RowType::Invoice && !self.has_kind_column;
-            self.previous_heading = None;
-            self.section_heading = (status >= RowStatus::Paid || is_other_type).then_some(heading);
-        }
-    }
-
-    /// Ends the section if its heading is only the name of the `counterparty` of a row below it.
-    pub fn read_counterparty(&mut self, counterparty: &str) {
-        if self.section_heading.as_deref() == Some(counterparty) {
-            self.section_heading = self.previous_heading.take();
+            self.section_heading = (status >= RowStatus::Excluded || is_other_type).then_some(heading);
         }
     }
 
     /// Returns why a heading contradicts `item`, which its row shows as open.
     pub fn find_ambiguity(&self, item: &ImportItem) -> Option<String> {
         let is_invoice = item.kind == ItemKind::Invoice && item.amount > Amount::ZERO;
-        let heading = self.purchase_title.as_ref().or(self.section_heading.as_ref().filter(|_| is_invoice))?;
-        Some(format!("below the heading {heading:?} it may be no open sales invoice; if it is one, remove the heading"))
+        let heading = self.section_heading.as_ref().filter(|_| is_invoice)?;
+        Some(format!("below the heading {heading:?} it may be no open invoice; if it is one, remove the heading"))
     }
 }
 

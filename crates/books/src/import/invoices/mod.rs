@@ -7,8 +7,8 @@ mod einvoice;
 mod headings;
 pub(super) mod pdf;
 mod plausibility;
-mod remarks;
 mod rows;
+pub(super) mod side;
 mod status;
 mod syntax;
 #[cfg(test)]

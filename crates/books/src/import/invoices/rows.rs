@@ -6,20 +6,20 @@ use super::amounts::{AmountReader, RowAmounts, list_converted_columns};
 use super::bank_layout::check_no_bank_statement;
 use super::headings::HeadingReader;
 use super::plausibility::unassign_implausible_columns;
-use super::status::{find_payment_method_ambiguity, find_text_ambiguity, read_status};
+use super::side::{SideDecision, SideEvidence, find_type_prefix, is_heading_row};
+use super::status::{find_exclusion, find_text_ambiguity, read_status};
 use super::totals::TotalTracker;
 use crate::import::cells::CellReader;
 use crate::import::columns::ColumnMapping;
 use crate::import::error::ImportError;
 use crate::import::field::{Field, Layout};
-use crate::import::item::{ImportItem, ItemKind, ItemStatus, SettlementKind, SkippedItem};
+use crate::import::item::{Closure, FileSide, ImportItem, ItemKind, ItemStatus, SkippedItem};
 use crate::import::matching::MAX_JOB_DEPTH;
-use crate::import::notes::SkipCause;
 use crate::import::vocabulary::{RowStatus, RowType, VOCABULARY, fold_word};
 use crate::table::{Column, Row, TableError, is_blank, to_nfc};
 
-/// The prefixes of Odoo's default numbering.
-const ODOO_PREFIXES: [&str; 4] = ["inv", "rinv", "bill", "rbill"];
+/// The prefixes of Odoo's default numbering of sales.
+const ODOO_PREFIXES: [&str; 2] = ["inv", "rinv"];
 /// The highest rate of tax that may separate a line's price from its amount.
 const MAX_TAX_PERCENT: i128 = 30;
 
@@ -59,8 +59,10 @@ pub(super) struct RowReader<'a> {
     layout: Layout,
     /// The user has named the column of the type, or declared that there is none.
     is_kind_given: bool,
-    /// The same for the means of payment.
-    is_payment_method_given: bool,
+    pub side: SideDecision,
+    side_evidence: SideEvidence,
+    /// In a list of payables, the column that has the supplier's number of a bill.
+    supplier_number_column: Option<Column<'a>>,
     /// The customers are headings, and have no column.
     is_grouped: bool,
     /// The customer groups whose totals have not come yet, the outermost first.
@@ -69,21 +71,26 @@ pub(super) struct RowReader<'a> {
 
 impl<'a> RowReader<'a> {
     pub fn new(mut cells: CellReader<'a>, layout: Layout, mapping: &ColumnMapping) -> Result<Self, ImportError> {
-        let has_counterparty = cells.has_field(Field::Counterparty) || cells.has_field(Field::AccountCode);
+        let has_party_column =
+            |cells: &CellReader| cells.has_field(Field::Counterparty) || cells.has_field(Field::AccountCode);
         let has_unnamed_column = cells.table.get_header().get_cells().any(str::is_empty);
-        let is_grouped = layout == Layout::Quickbooks && !has_counterparty && has_unnamed_column;
+        let is_grouped = (layout == Layout::Quickbooks && !has_party_column(&cells) && has_unnamed_column)
+            || (!cells.has_field(Field::Counterparty) && has_group_total(&cells));
+        let side_evidence = SideEvidence::collect(&cells, mapping, is_grouped);
+        let side = side_evidence.decide_side(&cells, mapping)?;
+        cells.side = Some(side.side);
+        let supplier_number_column =
+            (side.side == FileSide::Payables).then(|| assign_supplier_columns(&mut cells, mapping, layout)).flatten();
         unassign_implausible_columns(&mut cells, mapping, layout);
         let amounts = AmountReader::new(&cells, mapping, layout)?;
         cells.require_fields(&[
-            ("counterparty", has_counterparty || is_grouped),
+            ("counterparty", has_party_column(&cells) || is_grouped),
             ("number", cells.has_field(Field::Number)),
             ("amount", cells.has_field(amounts.get_main_field())),
         ])?;
         check_no_bank_statement(&cells, mapping)?;
         amounts.classify_unread_columns(&mut cells, mapping, layout);
         let headings = HeadingReader::new(&cells, &mapping.options.own_name);
-        let [is_kind_given, is_payment_method_given] =
-            [Field::Kind, Field::PaymentMethod].map(|field| mapping.is_given(field));
         let mut converted_columns = list_converted_columns(&cells);
         let given_columns = mapping.list_given_columns(cells.table);
         converted_columns.retain(|pair| !pair.iter().any(|column| given_columns.contains(column)));
@@ -93,8 +100,10 @@ impl<'a> RowReader<'a> {
             amounts,
             converted_columns,
             layout,
-            is_kind_given,
-            is_payment_method_given,
+            is_kind_given: mapping.is_given(Field::Kind),
+            side,
+            side_evidence,
+            supplier_number_column,
             is_grouped,
             headings,
             totals,
@@ -114,7 +123,7 @@ impl<'a> RowReader<'a> {
         let row_type = self.read_type(row);
         let (status, cause) = read_status(&self.cells, &self.amounts, row);
         self.totals.add_transaction(amount, row_type.clone().ok(), status >= RowStatus::Paid);
-        // Only Odoo's numbering implies a type that is skipped.
+        // Only a number such as `BILL/7` implies a type that is skipped.
         let type_name = self.cells.find_text(row, Field::Kind).unwrap_or("Vendor Bill");
         let skip_type = || Ok(RowContent::Skipped(format!("its type is {type_name:?}")));
         let is_document = matches!(row_type, Ok(RowType::Invoice | RowType::CreditNote));
@@ -125,7 +134,6 @@ impl<'a> RowReader<'a> {
         let is_payment = row_type == Ok(RowType::Payment);
         let amounts = self.amounts.read_amounts(&self.cells, row, is_payment)?;
         let mut item = self.read_item(row, &amounts)?;
-        self.headings.read_counterparty(&item.counterparty);
         if is_payment {
             item.amount = self.amounts.get_unapplied_amount(&self.cells, row, &amounts, status);
             let is_allocated = self.layout == Layout::Sage && !item.has_open_amount && status == RowStatus::Paid;
@@ -153,16 +161,15 @@ impl<'a> RowReader<'a> {
         }
         item.kind = if row_type == Ok(RowType::CreditNote) { ItemKind::CreditNote } else { ItemKind::Invoice };
         if let Err(ambiguity) = row_type {
-            item.status =
-                if status >= RowStatus::Paid { ItemStatus::Closed(cause) } else { ItemStatus::Unclear(ambiguity) };
+            item.status = resolve_status(status, cause, Some(ambiguity));
             return Ok(RowContent::Document(item));
         }
         let ambiguity = self.find_ambiguity(row, &item, &amounts, status, &cause);
-        item.is_cancelled = status == RowStatus::Cancelled;
-        (item.status, item.settlement) = resolve_status(status, cause, ambiguity, &amounts);
-        let method =
-            self.cells.find_text(row, Field::PaymentMethod).filter(|_| matches!(item.status, ItemStatus::Unclear(_)));
-        item.skip_cause = method.and_then(find_payment_method_ambiguity).map(|_| SkipCause::PaymentMethod);
+        let is_credit = item.kind == ItemKind::CreditNote || item.amount < Amount::ZERO;
+        item.exclusion = (status == RowStatus::Excluded)
+            .then(|| cause.clone())
+            .or_else(|| find_exclusion(&self.cells, row, is_credit));
+        item.status = resolve_status(status, cause, ambiguity);
         Ok(RowContent::Document(item))
     }
 
@@ -171,14 +178,15 @@ impl<'a> RowReader<'a> {
         let [number, kind, amount] =
             [Field::Number, Field::Kind, self.amounts.get_main_field()].map(|field| self.cells.find_text(row, field));
         let counterparty = self.find_counterparty_cell(row);
-        let has_type = kind.is_some_and(|text| VOCABULARY.find_type(text).is_some());
-        if has_type || (number.is_some() && (counterparty.is_some() || self.is_grouped)) {
+        let has_type =
+            kind.is_some_and(|text| VOCABULARY.find_type(text).or(VOCABULARY.find_purchase_type(text)).is_some());
+        let is_group_row = self.is_grouped && (is_heading_row(row) || has_total_label(row));
+        if !is_group_row && (has_type || (number.is_some() && (counterparty.is_some() || self.is_grouped))) {
             return None;
         }
         // A footer such as `Page 1 of 1` may stand in the column of the number.
-        let is_footer =
-            row.get_cells().next().is_some_and(|cell| cell.contains(' ')) && row.get_cells().skip(1).all(is_blank);
-        if amount.is_none() && (is_footer || number.or(kind).is_none()) {
+        let is_footer = row.get_cells().next().is_some_and(|cell| cell.contains(' ')) && is_heading_row(row);
+        if amount.is_none() && (is_group_row || is_footer || number.or(kind).is_none()) {
             // A row that starts further right continues a document, and a group is named after its customer.
             if !self.is_grouped && row.get_cells().next().is_some_and(|cell| !is_blank(cell)) {
                 self.headings.read_heading(row);
@@ -208,7 +216,7 @@ impl<'a> RowReader<'a> {
     /// An inner heading is a job or a sub-customer, which QuickBooks calls `Customer:Job`.
     fn get_counterparty(&self, row: &Row) -> String {
         let groups = &self.groups[..self.groups.len().min(MAX_JOB_DEPTH)];
-        self.find_counterparty_cell(row).map_or_else(|| groups.join(":"), Into::into)
+        self.find_counterparty_cell(row).filter(|_| groups.is_empty()).map_or_else(|| groups.join(":"), Into::into)
     }
 
     /// Returns the type of `row`, or why it is unclear.
@@ -217,8 +225,14 @@ impl<'a> RowReader<'a> {
             let amount = self.cells.read_amount(row, self.amounts.get_main_field());
             amount.ok().flatten().is_some_and(|amount| amount < Amount::ZERO)
         };
-        let credit_sign = self.cells.find_text(row, Field::Sign).filter(|sign| !VOCABULARY.words.debit.contains(sign));
         let type_name = self.cells.find_text(row, Field::Kind);
+        let name = type_name.or_else(|| find_type_prefix(&self.cells, row).filter(|_| !self.is_kind_given));
+        if let Some(row_type) = name.and_then(|name| self.find_side_type(name)) {
+            return Ok(row_type);
+        }
+        let words = &VOCABULARY.words;
+        let invoice_signs = if self.side.side == FileSide::Payables { &words.credit } else { &words.debit };
+        let credit_sign = self.cells.find_text(row, Field::Sign).filter(|sign| !invoice_signs.contains(sign));
         match (type_name, type_name.and_then(|name| VOCABULARY.find_type(name)), credit_sign) {
             (_, Some(RowType::Invoice), Some(sign)) | (None, _, Some(sign)) => {
                 return Err(format!("with the sign {sign:?} it may be a credit note or a payment"));
@@ -265,15 +279,35 @@ impl<'a> RowReader<'a> {
         }
     }
 
+    /// Returns the type that `name` has on the side of the file, if the file has bills and they decide that.
+    fn find_side_type(&self, name: &str) -> Option<RowType> {
+        let SideEvidence { has_bills, has_invoices, .. } = self.side_evidence;
+        match (self.side.side, VOCABULARY.find_purchase_type(name)) {
+            (FileSide::Payables, None) => (has_bills && has_invoices).then_some(RowType::Other),
+            (FileSide::Payables, row_type) => row_type,
+            (FileSide::Receivables, row_type) => row_type.filter(|_| has_bills).map(|_| RowType::Other),
+        }
+    }
+
     fn read_item(&self, row: &Row, amounts: &RowAmounts) -> Result<ImportItem, TableError> {
         let find_text = |field| self.cells.find_text(row, field).map(String::from);
         let counterparty = self.get_counterparty(row);
+        let supplier_number =
+            self.supplier_number_column.map(|column| row.get_text(column)).filter(|text| !is_blank(text));
+        // Odoo's signed amounts are negative for a bill.
+        let is_negated = self.side.side == FileSide::Payables
+            && fold_word(self.cells.get_name(self.amounts.get_main_field())).ends_with("signed");
+        let apply_sign = |amount: Amount| if is_negated { -amount } else { amount };
         Ok(ImportItem {
             row: Some(row.number),
             // Odoo shows a slash in place of a draft's number.
-            number: find_text(Field::Number).filter(|number| number != "/").unwrap_or_default(),
-            amount: amounts.open.unwrap_or_default(),
-            total: amounts.total,
+            number: supplier_number
+                .map(String::from)
+                .or_else(|| find_text(Field::Number))
+                .filter(|number| number != "/")
+                .unwrap_or_default(),
+            amount: apply_sign(amounts.open.unwrap_or_default()),
+            total: amounts.total.map(apply_sign),
             has_open_amount: self.amounts.has_open_amount(),
             has_paid_amount: self.cells.has_field(Field::PaidAmount),
             currency: self
@@ -287,7 +321,6 @@ impl<'a> RowReader<'a> {
             issue_date: self.cells.read_date(row, Field::IssueDate)?,
             due_date: self.cells.read_date(row, Field::DueDate)?,
             invoice: find_text(Field::Invoice),
-            has_payment_method: self.is_payment_method_given || self.cells.has_field(Field::PaymentMethod),
             ..ImportItem::default()
         })
     }
@@ -340,8 +373,8 @@ impl<'a> RowReader<'a> {
             _ if status == RowStatus::PartlyPaid && amounts.open == amounts.total => {
                 Some(format!("{status_cause}, but no column has the open or the paid amount"))
             }
-            _ => find_text_ambiguity(&self.cells, &self.amounts, row, item)
-                .or_else(|| self.headings.find_ambiguity(item)),
+            _ if item.kind == ItemKind::CreditNote || item.amount < Amount::ZERO => None,
+            _ => find_text_ambiguity(&self.cells, row).or_else(|| self.headings.find_ambiguity(item)),
         }
     }
 
@@ -371,7 +404,7 @@ impl<'a> RowReader<'a> {
         let is_reduction = amount < Amount::ZERO || (amount == Amount::ZERO && paid != Amount::ZERO);
         let reduction =
             is_reduction.then(|| format!("row {} below it has no number, and may lower its amount", row.number));
-        reduction.or_else(|| find_text_ambiguity(&self.cells, &self.amounts, row, item))
+        reduction.or_else(|| find_text_ambiguity(&self.cells, row))
     }
 
     /// A line is proven by its quantity and price, and has no open amount of its own.
@@ -416,19 +449,44 @@ impl<'a> RowReader<'a> {
     }
 }
 
-/// Returns the status of a document, and what has lowered its open amount. A closed one is never unclear.
-fn resolve_status(
-    status: RowStatus,
-    cause: String,
-    ambiguity: Option<String>,
-    amounts: &RowAmounts,
-) -> (ItemStatus, Option<SettlementKind>) {
-    let reduction = if amounts.is_credited { SettlementKind::CreditNote } else { SettlementKind::Payment };
-    match (status, ambiguity) {
-        (RowStatus::Cancelled, _) => (ItemStatus::Closed(cause), Some(SettlementKind::CreditNote)),
-        (RowStatus::Draft, _) => (ItemStatus::Closed(cause), None),
-        (RowStatus::Paid, _) => (ItemStatus::Closed(cause), Some(reduction)),
-        (_, Some(ambiguity)) => (ItemStatus::Unclear(ambiguity), None),
-        (_, None) => (ItemStatus::Open, Some(reduction)),
+/// Returns the status of a document. A closed one is never unclear.
+fn resolve_status(status: RowStatus, cause: String, ambiguity: Option<String>) -> ItemStatus {
+    match status {
+        RowStatus::Cancelled | RowStatus::Draft => ItemStatus::Closed(Closure::Void, cause),
+        RowStatus::Paid => ItemStatus::Closed(Closure::Paid, cause),
+        _ => ambiguity.map_or(ItemStatus::Open, ItemStatus::Unclear),
     }
+}
+
+fn has_total_label(row: &Row) -> bool {
+    row.get_cells().next().is_some_and(|cell| VOCABULARY.is_total_label(cell))
+}
+
+/// Returns whether the first row is a heading, and a later one its total, as `Total Corner Bakery` is.
+fn has_group_total(cells: &CellReader) -> bool {
+    let mut rows = cells.table.read_rows().map_while(Result::ok);
+    let Some(heading) = rows.next().filter(is_heading_row).map(|row| row.join_cells()) else { return false };
+    rows.any(|row| has_total_label(&row) && row.get_cells().next().is_some_and(|cell| cell.ends_with(&heading)))
+}
+
+/// Makes the supplier the counterparty of a list of payables, and returns the column of the supplier's numbers.
+fn assign_supplier_columns<'a>(
+    cells: &mut CellReader<'a>,
+    mapping: &ColumnMapping,
+    layout: Layout,
+) -> Option<Column<'a>> {
+    let has_counterparty = cells.has_field(Field::Counterparty);
+    for (field, _) in cells.columns.iter_mut().filter(|(field, _)| *field == Field::Seller) {
+        *field = if has_counterparty { Field::Ignore } else { Field::Counterparty };
+    }
+    let words = &VOCABULARY.words;
+    let column = cells.list_columns(Field::Note).filter(|_| !mapping.is_given(Field::Number)).find(|column| {
+        words.supplier_numbers.contains(column.name)
+            || (layout == Layout::Odoo && words.references.contains(column.name))
+    })?;
+    if !cells.has_field(Field::Number) {
+        cells.columns.retain(|(_, other)| *other != column);
+        cells.columns.push((Field::Number, column));
+    }
+    Some(column)
 }

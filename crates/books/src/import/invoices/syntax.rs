@@ -6,12 +6,12 @@ use crate::import::field::Layout;
 pub(super) struct Syntax {
     pub layout: Layout,
     pub roots: &'static [(&'static str, &'static str)],
-    /// The element to which the next five are relative.
+    /// The element to which the next four are relative.
     pub header: &'static str,
     pub number: &'static str,
     pub type_code: &'static [&'static str],
     pub issue_date: &'static str,
-    pub note: &'static str,
+    /// In UBL, a note starts with its subject code, as in `#ACC#`.
     pub note_subject: &'static [&'static str],
     pub test_indicator: &'static [&'static str],
     /// The business process, relative to the root.
@@ -32,14 +32,16 @@ pub(super) struct Syntax {
     pub currency: &'static str,
     pub due_date: &'static [&'static str],
     pub payment_means: &'static str,
-    /// The free text of the terms and the means of payment.
-    pub payment_notes: &'static [&'static str],
     /// The reference of a direct debit mandate.
     pub mandate: &'static str,
     /// The number of the card that pays.
     pub card: &'static str,
     /// The amount of each payment that precedes the invoice.
     pub advance_payment: &'static str,
+    /// The amounts of tax that the buyer withholds.
+    pub withheld_tax: &'static [&'static str],
+    /// The tax of one category, and relative to it the category's code and the amount.
+    pub tax_subtotal: [&'static str; 3],
     pub preceding_invoice: &'static str,
     /// The element to which the amounts are relative.
     pub totals: &'static str,
@@ -61,8 +63,7 @@ const UBL: Syntax = Syntax {
     number: "ID",
     type_code: &["InvoiceTypeCode", "CreditNoteTypeCode"],
     issue_date: "IssueDate",
-    note: "Note",
-    note_subject: &[],
+    note_subject: &["Note"],
     test_indicator: &[],
     process: "ProfileID",
     agreement: "",
@@ -83,7 +84,8 @@ const UBL: Syntax = Syntax {
     currency: "DocumentCurrencyCode",
     due_date: &["DueDate", "PaymentMeans/PaymentDueDate"],
     payment_means: "PaymentMeans/PaymentMeansCode",
-    payment_notes: &["PaymentTerms/Note", "PaymentMeans/InstructionNote"],
+    withheld_tax: &["WithholdingTaxTotal/TaxAmount"],
+    tax_subtotal: ["TaxTotal/TaxSubtotal", "TaxCategory/ID", "TaxAmount"],
     mandate: "PaymentMeans/PaymentMandate/ID",
     card: "PaymentMeans/CardAccount/PrimaryAccountNumberID",
     advance_payment: "PrepaidPayment/PaidAmount",
@@ -102,7 +104,6 @@ const CII: Syntax = Syntax {
     number: "ID",
     type_code: &["TypeCode"],
     issue_date: "IssueDateTime/DateTimeString",
-    note: "IncludedNote/Content",
     note_subject: &["IncludedNote/SubjectCode"],
     test_indicator: &["ExchangedDocumentContext/TestIndicator/Indicator"],
     process: "ExchangedDocumentContext/BusinessProcessSpecifiedDocumentContextParameter/ID",
@@ -125,7 +126,8 @@ const CII: Syntax = Syntax {
     currency: "InvoiceCurrencyCode",
     due_date: &["SpecifiedTradePaymentTerms/DueDateDateTime/DateTimeString"],
     payment_means: "SpecifiedTradeSettlementPaymentMeans/TypeCode",
-    payment_notes: &["SpecifiedTradePaymentTerms/Description", "SpecifiedTradeSettlementPaymentMeans/Information"],
+    withheld_tax: &[],
+    tax_subtotal: ["ApplicableTradeTax", "CategoryCode", "CalculatedAmount"],
     mandate: "SpecifiedTradePaymentTerms/DirectDebitMandateID",
     card: "SpecifiedTradeSettlementPaymentMeans/ApplicableTradeSettlementFinancialCard/ID",
     advance_payment: "SpecifiedAdvancePayment/PaidAmount",

@@ -17,7 +17,7 @@ use super::NoticeRow;
 use super::content::{NoticeLine, read_settled_claims};
 use super::parts::visit_notice_parts;
 use crate::calendar::to_civil_date;
-use crate::import::{Account, pay_restored_parts};
+use crate::import::{LegacyNotes, pay_restored_parts};
 use crate::numbers::{append_year, remove_year};
 use crate::report::closings::{Closings, ExportScope};
 use crate::report::database::{Direction, MovementKind};
@@ -105,8 +105,11 @@ pub fn export_notices(
         let parts = match restored_parts.entry(row.link.0) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let read_parts =
-                    |direction| Account::read_restored_parts(ledger, trustline, trustline.get_creditor_side(direction));
+                let read_parts = |direction| -> Result<_, ReportError> {
+                    let creditor = trustline.get_creditor_side(direction);
+                    let records = trustline.list_documents(ledger, creditor, DocumentKind::Limit)?;
+                    Ok(LegacyNotes::from_documents(records.iter().map(|record| &record.document)).restored_parts)
+                };
                 entry.insert([read_parts(Direction::Receivable)?, read_parts(Direction::Payable)?])
             }
         };
@@ -161,7 +164,7 @@ fn split_line<'a>(
     if restored_parts.len() > 1
         && let Some(invoice) = find_record(DocumentKind::Invoice, &line.number)?
     {
-        for reduction in receivables.list_reductions(link, &[invoice.sequence])? {
+        for reduction in receivables.list_reductions(link, invoice.sequence)? {
             let credit = reduction.source.map(|(kind, number)| find_record(kind, &number)).transpose()?.flatten();
             let named_invoices = credit.as_ref().map_or(&[][..], |credit| credit.document.get_named_invoices());
             let share = reduction.amount.min(paid_amount);

@@ -1,15 +1,13 @@
 //! Entries that arrive after their day was exported. Firm 0 sells to firm 1 and buys from firm 2.
 
-use sinbrook_protocol::{Amount, LinkId};
+use sinbrook_protocol::Amount;
 
 use super::awaited::sum_postings;
 use super::completeness::{build_synced_status, get_noon, request_journal};
 use super::exports::NAMES;
 use super::fixture::*;
-use crate::calendar::to_civil_date;
 use crate::report::closings::{Closings, ExportScope};
 use crate::report::notices::export_notices;
-use crate::report::receivables::Receivables;
 use crate::report::{LinkStatus, ReportError};
 
 pub(super) fn build_scope(network: &Network, query: &str) -> ExportScope<'static> {
@@ -91,19 +89,6 @@ fn late_entries_are_in_the_next_period_and_no_other() {
     assert_eq!(journals.each_ref().map(|journal| sum_postings(journal, "set-offs")), [Amount::ZERO; 3]);
     let balances = ["trustlines:Bakery", "trustlines:Farm"].map(|account| sum_postings(&journals.concat(), account));
     assert_eq!(balances, [network.get_debt(1, 0), network.get_debt(2, 0)]);
-}
-
-#[test]
-fn import_sees_a_late_set_off_under_its_export_date() {
-    let (mut network, closings) = (create_network(), &mut Closings::default());
-    network.append_lift(0, 1, 1, 30);
-    export_days(&network, closings, [1, 2, 3]);
-    network.append_lift(0, 1, 2, 5);
-    let (ledger, mut snapshot) = network.read_books(0);
-    snapshot.set_export_closings(closings);
-    let reductions = Receivables { snapshot: &snapshot, ledger: &ledger }.list_reductions(LinkId(0), &[3]).unwrap();
-    let days = Vec::from_iter(reductions.iter().map(|reduction| to_civil_date(reduction.booked_at.get_date()).day()));
-    assert_eq!(days, [1, 3]);
 }
 
 #[test]

@@ -18,7 +18,6 @@ use crate::report::feed::list_changes;
 use crate::report::history::list_history;
 use crate::report::lists::{list_credits, list_holds, list_invoices};
 use crate::report::period::Period;
-use crate::report::receivables::Receivables;
 use crate::report::{LinkStatus, ReportError};
 
 fn create_network() -> Network {
@@ -279,12 +278,8 @@ fn catching_up_with_one_link_leaves_the_others_for_later() {
     (1..=3).for_each(|peer| network.issue_document(0, peer, &format!("S{peer}"), build_invoice(30, 10)));
     network.append_lift(0, 2, 1, 10);
 
-    let (snapshot, ledger) = catch_up_link(&network);
-    let receivables = Receivables { snapshot: &snapshot, ledger: &ledger };
+    let (snapshot, _) = catch_up_link(&network);
     assert_eq!(Vec::from_iter(snapshot.trustlines.iter().map(|trustline| trustline.link)), [LinkId(1)]);
-    assert_eq!(receivables.read_state(LinkId(1)).unwrap().head, ledger.logs[1].0.state.head);
-    assert_eq!(receivables.list_open_documents(LinkId(1)).unwrap()[0].remainder, Amount(2_000));
-    assert_eq!(receivables.count_open_invoices().unwrap(), 1);
     let expected = ["S1 30.00 0.00 open", "S2 20.00 0.00 partly_paid", "S3 30.00 0.00 open"];
     assert_eq!(network.describe_invoices(0), expected);
 }

@@ -52,10 +52,3 @@ fn notices_a_part_payment_that_only_an_allocated_receipt_shows() {
     let file = list_file(build_audit_trail(&["SI,1,1000,N,700", "SR,1,700,Y,700"]), WITHOUT_PAID_AMOUNTS).unwrap();
     assert!(file.items.is_empty() || !file.warnings.is_empty(), "bug 449: all of the invoice is open");
 }
-
-#[test]
-#[should_panic(expected = "bug 451")]
-fn takes_a_receipt_with_an_empty_paid_amount_as_applied_if_an_invoice_shows_it() {
-    let amounts = list_unapplied_amounts(&build_audit_trail(&["SI,1,1000,N,600", "SR,1,600,N,"]));
-    assert!(amounts.is_empty(), "bug 451: {amounts:?} is unapplied");
-}

@@ -13,7 +13,6 @@ fn takes_the_payable_amount_of_an_e_invoice() {
     let expected = ["Invoice 2027 / 17 to Nord & Sons Ltd: 140.50 EUR 2027-01-04 2027-02-03"];
     assert_content(UBL_INVOICE, Layout::Ubl, &expected);
     assert_content(CII_INVOICE, Layout::Cii, &expected);
-    assert_content(&CII_INVOICE.replace(">380<", ">751<"), Layout::Cii, &expected);
     let (_, body) = UBL_INVOICE.split_once("?>").unwrap();
     assert_content(&format!("<StandardBusinessDocument>{body}</StandardBusinessDocument>"), Layout::Ubl, &expected);
     for text in [UBL_INVOICE, CII_INVOICE] {
@@ -71,21 +70,55 @@ fn takes_a_factor_that_only_the_bank_account_names_as_the_payee() {
 }
 
 #[test]
-fn refuses_an_e_invoice_that_is_collected_in_another_way() {
-    let note = "<cbc:Note>Die Forderung ist an River Finance abgetreten.</cbc:Note><cbc:IssueDate>";
-    assert_refusal(&UBL_INVOICE.replacen("<cbc:IssueDate>", note, 1), "it may be assigned");
+fn excludes_an_e_invoice_that_is_collected_in_another_way() {
+    let note = "<ram:IncludedNote><ram:SubjectCode>ACC</ram:SubjectCode></ram:IncludedNote><ram:IssueDateTime>";
+    assert_exclusion(&CII_INVOICE.replacen("<ram:IssueDateTime>", note, 1), "factor");
+    assert_exclusion(&add_ubl_element("<cbc:Note>#ACC#Katso ehdot</cbc:Note>"), "factor");
+    let card = "<cac:CardAccount><cbc:PrimaryAccountNumberID>4242</cbc:PrimaryAccountNumberID></cac:CardAccount>";
+    assert_exclusion(&add_ubl_element(&format!("<cac:PaymentMeans>{card}</cac:PaymentMeans>")), "\"card\"");
     let add_means = |code: &str| {
         let means = format!("<cac:PaymentMeans><cbc:PaymentMeansCode>{code}</cbc:PaymentMeansCode></cac:PaymentMeans>");
         UBL_INVOICE.replace("<cac:LegalM", &format!("{means}<cac:LegalM"))
     };
     for code in ["28", "30", "58"] {
-        assert_eq!(read_amount(add_means(code).as_bytes()), "140.50");
+        assert_eq!(list_file(add_means(code), "").unwrap().items[0].exclusion, None);
     }
     for code in ["7", "10", "12", "48", "49", "54", "59", "68"] {
-        assert_refusal(&add_means(code), "is no bank transfer");
+        assert_exclusion(&add_means(code), "is no bank transfer");
     }
-    assert_refusal(&UBL_INVOICE.replace(">380<", ">393<"), "assigned to a factor");
-    assert_refusal(&CII_INVOICE.replace(">380<", ">308<"), "assigned to a factor");
+    assert_exclusion(&UBL_INVOICE.replace(">380<", ">393<"), "assigned to a factor");
+    assert_exclusion(&CII_INVOICE.replace(">380<", ">308<"), "assigned to a factor");
+}
+
+fn add_ubl_element(element: &str) -> String {
+    UBL_INVOICE.replacen("<cac:LegalM", &format!("{element}<cac:LegalM"), 1)
+}
+
+#[test]
+fn skips_an_e_invoice_that_its_codes_mark_as_paid() {
+    for text in [CII_INVOICE.replace(">380<", ">751<"), add_ubl_element("<cbc:ProfileID>S2</cbc:ProfileID>")] {
+        let counts = ["", "columns=kind=,payment_method="].map(|query| list_file(&text, query).unwrap().items.len());
+        assert_eq!(counts, [0, 1], "{text}");
+    }
+}
+
+#[test]
+fn refuses_a_payable_amount_that_may_include_the_tax_that_the_buyer_keeps() {
+    let amount = "<cbc:TaxAmount>20.00</cbc:TaxAmount>";
+    let category = "<cac:TaxCategory><cbc:ID>B</cbc:ID></cac:TaxCategory>";
+    for tax in [
+        format!("<cac:WithholdingTaxTotal>{amount}</cac:WithholdingTaxTotal>"),
+        format!("<cac:TaxTotal><cac:TaxSubtotal>{amount}{category}</cac:TaxSubtotal></cac:TaxTotal>"),
+    ] {
+        assert_refusal(&add_ubl_element(&tax), "the buyer withholds 20.00");
+        assert_eq!(read_amount(add_ubl_element(&tax).replace(">140.50<", ">120.50<").as_bytes()), "120.50");
+    }
+}
+
+#[test]
+fn refuses_a_payable_amount_that_contradicts_the_other_amounts() {
+    let advance = "<cac:PrepaidPayment><cbc:PaidAmount>101</cbc:PaidAmount></cac:PrepaidPayment>";
+    assert_refusal(&add_ubl_element(advance), "advance payments of 101");
     assert_refusal(&UBL_INVOICE.replace(">140.50<", ">240.50<"), "less the prepaid 100.00");
     let without_prepayment = UBL_INVOICE.replace("PrepaidAmount", "ChargeTotalAmount");
     assert_refusal(&without_prepayment.replace(">140.50<", ">940.50<"), "payable amount 940.50 exceeds its total");

@@ -134,7 +134,7 @@ fn refuses_oversized_input() {
     assert_error(&"a\n".repeat(2_000_001), "2000000 lines");
     assert_error(&"status,".repeat(301), "more than 300 known columns");
     let rows: String = (0..=MAX_DOCUMENT_COUNT).map(|number| format!("Nord,{number},1\n")).collect();
-    assert_error(&format!("counterparty,number,amount\n{rows}"), "100000 documents");
+    assert_error(&format!("counterparty,number,amount\n{rows}"), "200000 documents");
 }
 
 #[test]
@@ -238,7 +238,7 @@ fn does_not_add_a_repeated_line_that_differs_only_in_unicode_normalization() {
 }
 
 #[test]
-fn sums_all_lines_of_a_credit_note_of_which_one_is_unclear() {
+fn sums_all_lines_of_a_credit_note_of_which_one_is_excluded() {
     for (kind, sign) in [("SC", ""), ("SI", "-")] {
         for [first, second, third] in [["Cash", "", ""], ["", "Cash", ""], ["", "", "Cash"], ["Cash"; 3]] {
             let text = format!(
@@ -247,9 +247,9 @@ fn sums_all_lines_of_a_credit_note_of_which_one_is_unclear() {
                  {kind},NORD01,01/02/2027,7,{second},{sign}50.00,0.00\n\
                  {kind},NORD01,01/02/2027,7,{third},{sign}30.00,0.00\n"
             );
-            assert_refusal(&text, "its means of payment");
-            let amounts: Vec<_> = list_file(&text, "").unwrap().refused.iter().map(|row| row.amount).collect();
-            assert_eq!(amounts, [Some(sinbrook_protocol::Amount(10_000))], "{text}");
+            assert_exclusion(&text, "its means of payment");
+            let amounts: Vec<_> = list_file(&text, "").unwrap().items.iter().map(|item| item.amount).collect();
+            assert_eq!(amounts, [sinbrook_protocol::Amount(10_000)], "{text}");
         }
     }
 }
@@ -265,15 +265,14 @@ fn sums_a_row_of_a_credit_note_that_may_be_a_further_line() {
 
 #[test]
 fn gives_an_unclear_credit_note_the_most_that_its_rows_may_add_up_to() {
-    let lines =
-        "Type,Num,Name,Date,Qty,Sales Price,Amount,Payment Method\nCredit Memo,7,Nord,2027-01-04,-2,24.00,-48.00,";
-    let documents = "kind,number,counterparty,total,open_amount,payment_method\ncredit_note,7,Nord,48.00,20.00,";
+    let lines = "Type,Num,Name,Date,Qty,Sales Price,Amount,Status\nCredit Memo,7,Nord,2027-01-04,-2,24.00,-48.00,";
+    let documents = "kind,number,counterparty,total,open_amount,status\ncredit_note,7,Nord,48.00,20.00,";
     for (first_rows, further_rows, expected_cents) in [
-        (lines, &["Credit Memo,7,Nord,2027-01-05,-1,10.00,-10.00,Cash"][..], 5800),
-        (lines, &["Credit Memo,7,Nord,2027-01-05,1,10.00,10.00,Cash"], 4800),
+        (lines, &["Credit Memo,7,Nord,2027-01-05,-1,10.00,-10.00,Lost"][..], 5800),
+        (lines, &["Credit Memo,7,Nord,2027-01-05,1,10.00,10.00,Lost"], 4800),
         (lines, &["Credit Memo,7,Nord,2027-01-04,-2,24.00,-48.00,"; 2], 14_400),
-        (documents, &["credit_note,7,Nord,48.00,20.00,Cash"], 4800),
-        (documents, &["credit_note,7,Nord,60.00,60.00,Cash"], 6000),
+        (documents, &["credit_note,7,Nord,48.00,20.00,Lost"], 4800),
+        (documents, &["credit_note,7,Nord,60.00,60.00,Lost"], 6000),
     ] {
         let file = list_file(format!("{first_rows}\n{}\n", further_rows.join("\n")), "").unwrap();
         let amounts: Vec<_> = file.refused.iter().map(|row| row.amount).collect();

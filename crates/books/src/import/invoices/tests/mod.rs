@@ -3,8 +3,8 @@ mod confirmation;
 mod contradictions;
 mod einvoices;
 mod layouts;
-mod notes;
 mod plausibility;
+mod sides;
 mod statuses;
 
 use super::*;
@@ -40,6 +40,14 @@ fn assert_content(text: &str, expected_layout: Layout, expected_lines: &[&str]) 
 fn assert_error(text: &str, expected: &str) {
     let message = list_file(text, "").unwrap_err();
     assert!(message.contains(expected), "{message}");
+}
+
+/// Asserts that the first document of the file is open, and is kept out of clearing for the `expected` reason.
+#[track_caller]
+fn assert_exclusion(text: &str, expected: &str) {
+    let file = list_file(text, "").unwrap();
+    let exclusion = file.items.first().and_then(|item| item.exclusion.as_ref());
+    assert!(exclusion.is_some_and(|reason| reason.contains(expected)), "{file:?}");
 }
 
 /// Asserts that the file has no open document, and that its first is refused for the `expected` reason.

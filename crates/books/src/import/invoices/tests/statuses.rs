@@ -21,18 +21,7 @@ fn derives_the_open_amount() {
         ("Amount;Status;Payment Status", "500;Posted;Overdue 12 days (Viewed)"),
         ("Amount;Paid;Date Paid;Payment Method", "500;0;;Bank transfer"),
         ("Amount;State;Payment Terms;Credit Limit;Notes;Email Status", "500;SC;Net 30;9000;call first;Bounced"),
-        ("Amount;Notes", "500;Not paid yet. To be paid by Friday, carriage paid"),
         ("Amount;Notes", "500;Order 17 received 3 Jan"),
-        ("Amount;Notes", "500;2% off if paid in 10 days"),
-        ("Amount;Balance;Notes", "700;500;200 received 3 Jan"),
-        ("Amount;Balance;Notes", "700;500;200 on 3 Jan"),
-        ("Amount;Notes", "500;200 due on 3 Jan"),
-        ("Amount;Notes", "500;200 loaves on 3 Jan"),
-        ("Amount;Notes", "500;Delivered on 3 Jan 2027"),
-        ("Amount;Notes", "500;1 - 31 Jan, 01.01 - 31.01, 1.1. - 31.1.2027, 3 Jan 10:00"),
-        ("Amount;Reference", "500;ORD-417 03/01/2027"),
-        ("Amount;Reference", "500;417 vom 3.1.2027"),
-        ("Amount;Reference", "500;4711 on 3 Jan"),
         ("Amount;Amt Pd;Notes", "800;300;300 paid in cash"),
     ] {
         assert_eq!(summarize_file(&build_file(columns, values), "").1, ["Invoice 7 to Nord: 500.00"], "{columns}");
@@ -69,30 +58,14 @@ fn skips_what_is_not_owed() {
 #[test]
 fn stops_a_row_that_it_does_not_understand() {
     for (columns, values, expected) in [
-        ("Status", "Disputed", "\"Disputed\" in column \"Status\" is not understood"),
+        ("Status", "Lost", "\"Lost\" in column \"Status\" is not understood"),
         ("Status", "3", "\"3\" in column \"Status\""),
         ("Status", "Partially paid", "no column has the open or the paid amount"),
         ("Type", "Korekta", "its type \"Korekta\" is unknown"),
         ("Memo", "VOID", "\"VOID\" in column \"Memo\""),
         ("Type;S/H", "Rechnung;H", "may be a credit note or a payment"),
-        ("Zahlungsart", "Lastschrift", "is no bank transfer"),
         ("S/H", "H", "may be a credit note or a payment"),
-        ("Notes", "PAID 5 Jan by cheque", "in column \"Notes\""),
-        ("Balance;Memo", "500;Assigned to River Finance", "in column \"Memo\""),
-        ("Notes", "200 received 3 Jan", "in column \"Notes\""),
-        ("Notes", "200 on 3 Jan", "in column \"Notes\""),
-        ("Notes", "Sent by post (€ 200 by bank transfer on Jan 3rd, 2027)", "in column \"Notes\""),
-        ("Notes", "3 Jan: 200", "in column \"Notes\""),
-        ("Notes", "03/01/2027 -200.50", "in column \"Notes\""),
-        ("Balance;Bemerkung", "500;200,00 am 3. Januar", "in column \"Bemerkung\""),
-        ("Notes", "200.50 paid, rest to be sent on Friday", "in column \"Notes\""),
-        ("Bemerkung", "200,00 erhalten am 3.1.", "in column \"Bemerkung\""),
-        ("Balance;Memo", "500;Rec'd 200", "in column \"Memo\""),
-        ("Terms", "COD", "in column \"Terms\""),
-        ("Terms", "Direct Debit", "in column \"Terms\""),
         ("Status", "Payment pending", "in column \"Status\""),
-        ("Journal", "Vendor Bills", "in column \"Journal\""),
-        ("Notes", "\n;;;paid in cash", "in column \"Notes\""),
         ("Notes", "\n;;-200", "may lower its amount"),
         ("State", "NEW\nNord;8;5;Paid", "in column \"State\""),
         ("Description", "Quote", "in column \"Description\""),
@@ -107,6 +80,17 @@ fn stops_a_row_that_it_does_not_understand() {
     assert_refusal("Customer,Number,Amount\nNord,CN-7,5", "may be an invoice, a credit note or a bill");
     assert_refusal("Customer,Number,Amount\nNord,EST-7,5", "may be an invoice, a credit note or a bill");
     assert_refusal("Customer,Number,Amount\nNord,7 VOID,5", "in column \"Number\"");
+}
+
+#[test]
+fn excludes_a_row_only_by_a_structured_field() {
+    for (column, value) in
+        [("Status", "Disputed"), ("Zahlungsart", "Lastschrift"), ("Terms", "COD"), ("Terms", "Direct Debit")]
+    {
+        assert_exclusion(&build_file(&format!("Amount;{column}"), &format!("500;{value}")), value);
+    }
+    let file = list_file(build_file("Amount;Terms;Notes", "500;Net 30;No direct debit, paid by Friday"), "").unwrap();
+    assert_eq!(file.items[0].exclusion, None);
 }
 
 #[test]
@@ -131,15 +115,7 @@ fn stops_a_file_whose_amounts_are_not_the_debts() {
 #[test]
 fn applies_titles_and_section_headings_to_the_rows_below() {
     let build_titled_file = |title| format!("{title}\n{}", build_file("Amount", "5"));
-    for title in [
-        "Aged Payables Detail",
-        "Credit Notes",
-        "Paid invoices",
-        "Angebote",
-        "Factored",
-        "Quote Summary",
-        "Paid invoices 2026",
-    ] {
+    for title in ["Credit Notes", "Paid invoices", "Angebote", "Factored", "Quote Summary", "Paid invoices 2026"] {
         assert_refusal(&build_titled_file(title), &format!("below the heading {title:?}"));
     }
     for title in
