@@ -1,12 +1,14 @@
 //! Checksums of the pages in the WAL of a [checked database](crate::checksums).
 //!
 //! SQLite checks its own checksums only when it recovers a WAL, and they cover the reserved bytes of each page. So these
-//! are kept in memory: those of the pages that this process has written, and of the frames that a recovery has read.
+//! are kept in memory: those of the pages that this process has written, and of the frames that were valid when it opened
+//! the WAL. It verifies those itself, because SQLite skips the recovery while another process has the database open.
 
 #![expect(unsafe_code, reason = "SQLite has only a C interface for a VFS")]
 
 use std::collections::BTreeMap;
 use std::ffi::{c_int, c_void};
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
@@ -16,8 +18,10 @@ use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods};
 
 use crate::checksums::PAGE_BYTES;
 
+const WAL_HEADER_BYTES: usize = 32;
+const FRAME_HEADER_BYTES: usize = 24;
 /// A frame is a header and a page. The header of the WAL is shorter than a frame.
-const FRAME_BYTES: usize = 24 + PAGE_BYTES;
+const FRAME_BYTES: usize = FRAME_HEADER_BYTES + PAGE_BYTES;
 
 /// The base VFS uses one table of methods for all WAL files.
 static BASE_METHODS: OnceLock<sqlite3_io_methods> = OnceLock::new();
@@ -43,7 +47,7 @@ impl Wal {
         let Some(page) = bytes.last_chunk::<PAGE_BYTES>() else { return ffi::SQLITE_OK };
         let (index, checksum) = (offset as usize / FRAME_BYTES, Some(crc32fast::hash(page)));
         checksums.resize(checksums.len().max(index + 1), None);
-        // Only a recovery reads a whole frame that this process has not written.
+        // Only a recovery reads a whole frame that is not valid, and it ignores that frame.
         if is_write || checksums[index].is_none() && bytes.len() == FRAME_BYTES {
             checksums[index] = checksum;
         } else if checksums[index] != checksum {
@@ -52,6 +56,33 @@ impl Wal {
         }
         ffi::SQLITE_OK
     }
+}
+
+/// Returns the checksum of the page of each frame of `wal`, up to the first that fails SQLite's cumulative checksum.
+fn read_valid_frames(wal: fs::File) -> io::Result<Vec<Option<u32>>> {
+    let (length, mut wal) = (wal.metadata()?.len() as usize, io::BufReader::new(wal));
+    let Some(frame_bytes) = length.checked_sub(WAL_HEADER_BYTES) else { return Ok(Vec::new()) };
+    let (mut header, mut frame, mut checksums) = ([0; WAL_HEADER_BYTES], [0; FRAME_BYTES], Vec::new());
+    wal.read_exact(&mut header)?;
+    // The last bit of the magic number is the byte order of the words that are summed.
+    let decode_word = if header[3] & 1 == 1 { u32::from_be_bytes } else { u32::from_le_bytes };
+    let add_bytes = |sums, bytes: &[u8]| {
+        bytes.as_chunks::<4>().0.as_chunks().0.iter().fold(sums, |[first, second]: [u32; 2], &[even, odd]| {
+            let first = first.wrapping_add(decode_word(even)).wrapping_add(second);
+            [first, second.wrapping_add(decode_word(odd)).wrapping_add(first)]
+        })
+    };
+    let mut sums = add_bytes([0; 2], &header[..24]);
+    for _ in 0..frame_bytes / FRAME_BYTES {
+        wal.read_exact(&mut frame)?;
+        let (frame_header, page) = frame.split_at(FRAME_HEADER_BYTES);
+        sums = add_bytes(add_bytes(sums, &frame_header[..8]), page);
+        if *sums.map(u32::to_be_bytes).as_flattened() != frame_header[16..] {
+            break;
+        }
+        checksums.push(Some(crc32fast::hash(page)));
+    }
+    Ok(checksums)
 }
 
 fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -66,9 +97,11 @@ fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub(crate) unsafe fn wrap_file(file: *mut sqlite3_file, path: &Path) -> io::Result<()> {
     let file_id = fs::metadata(path).map(|metadata| [metadata.dev(), metadata.ino()])?;
     let mut open_files = lock_mutex(&OPEN_FILES);
-    let wal = open_files.values().find(|wal| wal.file_id == file_id).cloned();
-    open_files
-        .insert(file.addr(), wal.unwrap_or_else(|| Arc::new(Wal { file_id, checksums: Some(Vec::new()).into() })));
+    let wal = match open_files.values().find(|wal| wal.file_id == file_id) {
+        Some(wal) => wal.clone(),
+        None => Arc::new(Wal { file_id, checksums: Some(read_valid_frames(fs::File::open(path)?)?).into() }),
+    };
+    open_files.insert(file.addr(), wal);
     // SAFETY: A successful `xOpen` has set `pMethods`.
     unsafe {
         let base_methods = *BASE_METHODS.get_or_init(|| *(*file).pMethods);

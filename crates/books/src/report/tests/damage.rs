@@ -2,9 +2,9 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use rusqlite::Connection;
+use rusqlite::{Connection, OpenFlags};
 use serde_json::{Value, json};
 use sinbrook_protocol::Signer;
 
@@ -21,6 +21,24 @@ fn close_books(network: &mut Network) -> PathBuf {
     let firm = &mut network.firms[0];
     firm.projection = Projection::new(firm.directory.path(), firm.identity.get_public_key());
     firm.directory.path().join("ledger.sqlite-books")
+}
+
+/// Returns a network whose first firm has a feed in an order that a rebuild would change.
+fn create_interleaved_feed() -> Network {
+    let mut network = Network::new(&NAMES);
+    for (index, peer) in [2, 1, 2].into_iter().enumerate() {
+        network.issue_document(0, peer, &format!("S{index}-INTACT"), build_invoice(1, 10));
+        network.read_books(0);
+    }
+    network
+}
+
+/// Changes the first byte of each occurrence of `text` in the file at `path`.
+fn overwrite_text(path: &Path, text: &[u8]) {
+    let (bytes, file) = (fs::read(path).unwrap(), fs::File::options().write(true).open(path).unwrap());
+    let offsets = Vec::from_iter((0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(text)));
+    assert!(!offsets.is_empty());
+    offsets.into_iter().for_each(|offset| file.write_all_at(b"X", offset as u64).unwrap());
 }
 
 /// Returns the invoices and the feed of the first firm. Like a node, it repeats a query once after damage.
@@ -81,11 +99,7 @@ fn books_that_another_program_has_changed_are_rebuilt() {
 
 #[test]
 fn feed_cursor_survives_a_restart_and_an_upgrade_from_books_without_checksums() {
-    let mut network = Network::new(&NAMES);
-    for (index, peer) in [2, 1, 2].into_iter().enumerate() {
-        network.issue_document(0, peer, &format!("S{index}"), build_invoice(1, 10));
-        network.read_books(0);
-    }
+    let mut network = create_interleaved_feed();
     let expected = read_lists(&network);
     let path = close_books(&mut network);
     assert_eq!(read_lists(&network), expected);
@@ -116,13 +130,9 @@ fn second_reader_of_damaged_books_keeps_the_rebuilt_books() {
 
 #[test]
 fn damage_of_the_wal_during_a_run_changes_no_answer() {
-    let (network, number) = (create_network(NAMES, "S1-INTACT"), b"S1-INTACT");
+    let network = create_network(NAMES, "S1-INTACT");
     let expected = read_lists(&network);
-    let path = network.firms[0].directory.path().join("ledger.sqlite-books-wal");
-    let (bytes, file) = (fs::read(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
-    let offsets = Vec::from_iter((0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(number)));
-    assert!(!offsets.is_empty());
-    offsets.into_iter().for_each(|offset| file.write_all_at(b"X", offset as u64).unwrap());
+    overwrite_text(&network.firms[0].directory.path().join("ledger.sqlite-books-wal"), b"INTACT");
     assert_eq!(read_lists(&network), expected);
 }
 
@@ -149,14 +159,24 @@ fn damage_of_any_frame_of_the_wal_changes_no_answer() {
     }
 }
 
+/// SQLite skips the recovery of a WAL whose index another connection holds.
+#[test]
+fn reader_that_stays_open_across_a_restart_neither_causes_a_rebuild_nor_hides_damage() {
+    let mut network = create_interleaved_feed();
+    let (expected, path) = (read_lists(&network), network.firms[0].directory.path().join("ledger.sqlite-books"));
+    let reader = Connection::open_with_flags(&path, OpenFlags::SQLITE_OPEN_READ_ONLY).unwrap();
+    reader.query_row("SELECT count(*) FROM items", [], |_| Ok(())).unwrap();
+    close_books(&mut network);
+    assert_eq!(read_lists(&network), expected);
+
+    close_books(&mut network);
+    overwrite_text(&path.with_extension("sqlite-books-wal"), b"INTACT");
+    assert_eq!(read_lists(&network)[0], expected[0]);
+}
+
 #[test]
 fn intact_wal_of_a_killed_node_is_not_damage() {
-    let mut network = Network::new(&NAMES);
-    // A rebuild would change this order of the feed.
-    for (index, peer) in [2, 1, 2].into_iter().enumerate() {
-        network.issue_document(0, peer, &format!("S{index}"), build_invoice(1, 10));
-        network.read_books(0);
-    }
+    let mut network = create_interleaved_feed();
     let expected = read_lists(&network);
     let paths =
         ["", "-wal"].map(|suffix| network.firms[0].directory.path().join(format!("ledger.sqlite-books{suffix}")));
