@@ -47,10 +47,6 @@ pub struct LinkStatus {
     pub is_set_off_paused: bool,
     /// The open reservations, oldest first.
     pub reservations: Vec<ReservationStatus>,
-    /// The number of bank transfers that need a decision.
-    pub open_transfer_count: u32,
-    /// The amount of the open credits that a restored or a lost store of transfers lacks.
-    pub lost_credit_amount: Amount,
     /// The number of documents in the outbox.
     pub pending_count: usize,
     /// The protocol violation that ended the last connection.

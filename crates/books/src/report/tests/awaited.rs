@@ -119,12 +119,12 @@ fn upgrade_problems_need_attention() {
 }
 
 #[test]
-fn write_off_hides_no_open_transfer_and_no_damage_of_the_log() {
+fn write_off_hides_no_damage_of_the_log() {
     let network = Network::new(&["Mill", "Bakery"]);
     let absent = LinkStatus { is_written_off: true, is_offline: true, ..LinkStatus::default() };
     let absence = Some(Absence { since: jiff::Timestamp::UNIX_EPOCH, cause: "it is off".into() });
-    let status = LinkStatus { open_transfer_count: 1, has_log_conflict: true, lost_entry_count: 1, absence, ..absent };
-    let expected = ["log_conflict Bakery null", "lost_entries Bakery null", "open_transfer Bakery null"];
+    let status = LinkStatus { has_log_conflict: true, lost_entry_count: 1, absence, ..absent };
+    let expected = ["log_conflict Bakery null", "lost_entries Bakery null"];
     assert_eq!(describe_attention(&network, &network.build_ledger(0), status), expected);
 }
 
