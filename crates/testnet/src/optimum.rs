@@ -29,12 +29,22 @@ pub fn compute_max_circulation(firm_count: usize, debts: &[Debt]) -> Amount {
 
 /// Returns the amount by which a maximum circulation lowers each of `debts`.
 pub fn compute_cancelled_amounts(firm_count: usize, debts: &[Debt]) -> Vec<Amount> {
-    let mut network = Network::new(firm_count, debts);
+    compute_unused_capacities(firm_count, debts, debts)
+}
+
+/// Carries the net positions of `debts` with the least debt on the edges of `capacities`, which must be able to carry
+/// them. Returns what that leaves of each capacity.
+pub fn compute_unused_capacities(firm_count: usize, capacities: &[Debt], debts: &[Debt]) -> Vec<Amount> {
+    let mut network = Network::new(firm_count, capacities);
+    for debt in debts {
+        network.excesses[debt.debtor] += debt.amount.0;
+        network.excesses[debt.creditor] -= debt.amount.0;
+    }
     while network.excesses.iter().any(|&excess| excess > 0) {
         network.update_potentials();
         network.push_excesses();
     }
-    let mut amounts = vec![Amount::ZERO; debts.len()];
+    let mut amounts = vec![Amount::ZERO; capacities.len()];
     for arc in network.arcs.iter().filter(|arc| arc.cost > 0) {
         amounts[arc.debt_index as usize] = Amount(arc.capacity);
     }
@@ -64,12 +74,9 @@ struct Network {
 impl Network {
     fn new(node_count: usize, debts: &[Debt]) -> Self {
         let mut first_arcs = vec![0; node_count + 1];
-        let mut excesses = vec![0; node_count];
         for debt in debts {
             first_arcs[debt.debtor] += 1;
             first_arcs[debt.creditor] += 1;
-            excesses[debt.debtor] += debt.amount.0;
-            excesses[debt.creditor] -= debt.amount.0;
         }
         (0..node_count).for_each(|node| first_arcs[node + 1] += first_arcs[node]);
         let mut arcs = vec![Arc::default(); 2 * debts.len()];
@@ -83,7 +90,7 @@ impl Network {
                 Arc { head: creditor as u32, reverse: backward as u32, cost: 1, capacity: edge_capacity, ..arc };
             arcs[backward] = Arc { head: debtor as u32, reverse: forward as u32, cost: -1, capacity: 0, ..arc };
         }
-        Self { arcs, first_arcs, excesses, potentials: vec![0; node_count] }
+        Self { arcs, first_arcs, excesses: vec![0; node_count], potentials: vec![0; node_count] }
     }
 
     fn get_arc_range(&self, node: usize) -> std::ops::Range<usize> {

@@ -30,11 +30,13 @@ impl Generator<'_> {
             for (firms, debtor_end) in edges {
                 used_pairs.insert(firms);
                 self.workload.invoices.push(Invoice {
-                    time_ms: Some(time_ms),
                     id: format!("{NEW_CYCLE_PREFIX}{number}"),
-                    trustline: self.workload.trustlines.len(),
-                    debtor_end,
-                    amount: self.options.new_cycle_amount,
+                    ..Invoice::new(
+                        Some(time_ms),
+                        self.workload.trustlines.len(),
+                        debtor_end,
+                        self.options.new_cycle_amount,
+                    )
                 });
                 let mut limits = [Amount::ZERO; 2];
                 limits[debtor_end] = self.options.new_cycle_amount + self.options.new_cycle_amount;

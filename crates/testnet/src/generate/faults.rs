@@ -44,7 +44,7 @@ impl Generator<'_> {
         }
     }
 
-    /// Adds the outages of `--outages`, and the nights of `--day-seconds`.
+    /// Adds the outages of `--outages`, and the nights and lunch breaks of `--day-seconds`.
     pub(super) fn add_outages(&mut self) {
         let period_ms = self.options.get_live_duration_ms();
         for _ in 0..self.options.outage_count {
@@ -54,8 +54,8 @@ impl Generator<'_> {
             let firm = self.random.random_range(0..self.options.firm_count);
             self.workload.faults.push(build_outage(firm, time_ms..time_ms + duration_ms));
         }
-        let nights = self.calendar.iter().flat_map(|calendar| calendar.list_nights());
-        self.workload.faults.extend(nights.map(|(firm, period_ms)| build_outage(firm, period_ms)));
+        let absences = self.calendar.iter().flat_map(|calendar| calendar.list_absences());
+        self.workload.faults.extend(absences.map(|(firm, period_ms)| build_outage(firm, period_ms)));
     }
 
     /// Keeps each node down from time 0 until its start within `--start-seconds`.
@@ -67,6 +67,6 @@ impl Generator<'_> {
     }
 }
 
-fn build_outage(firm: usize, period_ms: Range<u64>) -> Fault {
+pub(super) fn build_outage(firm: usize, period_ms: Range<u64>) -> Fault {
     Fault { time_ms: period_ms.start, action: FaultAction::Kill, firm, duration_ms: period_ms.end - period_ms.start }
 }

@@ -8,6 +8,7 @@ mod graph;
 mod options;
 #[cfg(test)]
 mod tests;
+mod working_day;
 
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::SliceRandom;
@@ -15,7 +16,7 @@ use rand::{RngExt, SeedableRng};
 use sinbrook_protocol::Amount;
 
 use crate::optimum::{Debt, compute_cancelled_amounts};
-use crate::workload::{Firm, Invoice, Trustline, Workload};
+use crate::workload::{Day, Firm, Invoice, Trustline, Workload};
 use calendar::Calendar;
 pub use options::{GenerateOptions, Shape};
 
@@ -43,6 +44,8 @@ pub fn generate_workload(options: &GenerateOptions) -> anyhow::Result<Workload> 
     generator.add_live_invoices();
     generator.add_faults();
     generator.add_outages();
+    options.off_share.into_iter().for_each(|share| generator.add_absences(share));
+    generator.add_days();
 
     let (workload, delay_ms) = (&mut generator.workload, 1000 * u64::from(options.live_delay_seconds));
     workload.invoices.sort_by_key(|invoice| invoice.time_ms);
@@ -54,6 +57,8 @@ pub fn generate_workload(options: &GenerateOptions) -> anyhow::Result<Workload> 
     set_limits(workload, options.limit_share);
     generator.add_staggered_starts();
     generator.add_new_cycles(delay_ms)?;
+    generator.add_late_cycles()?;
+    options.payment_share.into_iter().for_each(|share| generator.add_payments(share));
     generator.workload.sort_by_time();
     Ok(generator.workload)
 }
@@ -119,9 +124,15 @@ impl<'a> Generator<'a> {
             limits[debtor_end] = round_amount(debt);
             workload.trustlines.push(Trustline { firms: [debtor.min(creditor), debtor.max(creditor)], limits });
         }
-        let traffic = WeightedIndex::new(trades.iter().map(|_| draw_log_normal(&mut random, 1.0)))?;
+        let traffic = WeightedIndex::new(trades.iter().map(|_| draw_log_normal(&mut random, options.traffic_sigma)))?;
         let calendar = (options.day_seconds).map(|seconds| {
-            Calendar::new(&workload, 1000 * u64::from(seconds), options.get_live_duration_ms(), &mut random)
+            Calendar::new(
+                &workload,
+                1000 * u64::from(seconds),
+                options.get_live_duration_ms(),
+                options.lunch_share,
+                &mut random,
+            )
         });
         Ok(Self { options, random, workload, trades, traffic, calendar })
     }
@@ -167,6 +178,20 @@ impl<'a> Generator<'a> {
         self.workload.invoices.shuffle(&mut self.random);
     }
 
+    /// Adds the days of `--day-seconds`, or with another option of a working day the live period as one day.
+    fn add_days(&mut self) {
+        let options = self.options;
+        let is_one_day = options.off_share.is_some() || options.payment_share.is_some() || options.late_cycle_count > 0;
+        let only_day = is_one_day.then_some(0..options.get_live_duration_ms());
+        let periods: Vec<_> = self.calendar.as_ref().map_or(only_day.into_iter().collect(), Calendar::list_days);
+        let delay_ms = 1000 * u64::from(options.live_delay_seconds);
+        let build_day = |period: std::ops::Range<u64>| Day {
+            opening_ms: delay_ms + period.start,
+            closing_ms: delay_ms + period.end,
+        };
+        self.workload.days = periods.into_iter().map(build_day).collect();
+    }
+
     fn add_live_invoices(&mut self) {
         let duration_ms = self.options.get_live_duration_ms();
         for _ in 0..(self.options.get_live_rate() * f64::from(self.options.live_seconds)) as usize {
@@ -199,7 +224,7 @@ impl<'a> Generator<'a> {
     fn add_invoice(&mut self, time_ms: Option<u64>, trustline: usize, is_reversed: bool, amount: f64) {
         let debtor_end = self.trades[trustline].debtor_end ^ usize::from(is_reversed);
         let amount = round_amount(amount);
-        self.workload.invoices.push(Invoice { time_ms, id: String::new(), trustline, debtor_end, amount });
+        self.workload.invoices.push(Invoice::new(time_ms, trustline, debtor_end, amount));
     }
 }
 

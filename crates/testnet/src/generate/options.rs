@@ -139,6 +139,21 @@ pub struct GenerateOptions {
     /// Give the live period a daily rhythm with days of this length, from 09:00; half of the small firms are off at night
     #[arg(long, value_name = "SECONDS")]
     pub day_seconds: Option<u32>,
+    /// With --day-seconds, the share of the firms that are off at night which are also off for an hour at lunch
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, requires = "day_seconds")]
+    pub lunch_share: f64,
+    /// Switch each firm that is no hub off for this share of the live period, and send invoices while both firms are on
+    #[arg(long, value_name = "SHARE", conflicts_with = "day_seconds")]
+    pub off_share: Option<f64>,
+    /// The sigma of the log-normal traffic of a trustline
+    #[arg(long, value_name = "SIGMA", default_value_t = 1.0)]
+    pub traffic_sigma: f64,
+    /// The number of triangles that share an edge with a cycle of 5 to 20 firms, which closes later in the day
+    #[arg(long = "late-cycles", value_name = "N", default_value_t = 0)]
+    pub late_cycle_count: u16,
+    /// The share of the trustlines whose debtor pays by bank what optimal clearing would leave of its backlog
+    #[arg(long, value_name = "SHARE")]
+    pub payment_share: Option<f64>,
     /// The number of cycles of 3 to 8 firms that appear in the live period, on trustlines without other invoices
     #[arg(long = "new-cycles", value_name = "N", default_value_t = 0)]
     pub new_cycle_count: u16,
@@ -200,6 +215,10 @@ impl GenerateOptions {
         check_range("--ring-hops", self.ring_hop_count, 3..=MAX_RING_HOP_COUNT)?;
         check_range("--debt-sigma", self.get_debt_sigma(), 0.0..=3.0)?;
         check_range("--limit-share", self.limit_share.unwrap_or(1.0), 0.0..=1.0)?;
+        check_range("--lunch-share", self.lunch_share, 0.0..=1.0)?;
+        check_range("--off-share", self.off_share.unwrap_or(0.0), 0.0..=0.9)?;
+        check_range("--traffic-sigma", self.traffic_sigma, 0.0..=3.0)?;
+        check_range("--payment-share", self.payment_share.unwrap_or(0.0), 0.0..=1.0)?;
         check_range("--live-seconds", self.live_seconds, 1..=7 * DAY_SECONDS)?;
         check_range("--day-seconds", self.day_seconds.unwrap_or(DAY_SECONDS), 1..=DAY_SECONDS)?;
         check_range("--new-cycle-amount", self.new_cycle_amount, Amount(1)..=Amount(100_000_000_000))?;

@@ -16,6 +16,44 @@ fn every_shape_is_deterministic_at_small_sizes() {
 }
 
 #[test]
+fn a_day_with_absences_sends_each_invoice_between_online_firms() {
+    let options = GenerateOptions {
+        live_rate: Some(1.0),
+        live_seconds: 3600,
+        off_share: Some(0.4),
+        ..GenerateOptions::new(Shape::Uniform, 200, 1)
+    };
+    let workload = generate_workload(&options).unwrap();
+    assert_eq!(workload.get_live_invoices().len(), 3600);
+    assert_eq!(workload.faults.iter().map(|fault| fault.duration_ms).sum::<u64>(), 200 * 1_440_000);
+    for invoice in workload.get_live_invoices() {
+        let absent_firms = workload.find_absent(invoice.time_ms.unwrap());
+        assert!(workload.trustlines[invoice.trustline].firms.iter().all(|firm| !absent_firms.contains(firm)));
+    }
+}
+
+#[test]
+fn late_cycles_beat_their_triangles_and_payments_leave_the_optimum() {
+    let options =
+        GenerateOptions { late_cycle_count: 1, backlog_per_firm: 0.0, ..GenerateOptions::new(Shape::Uniform, 200, 1) };
+    let workload = generate_workload(&options).unwrap();
+    let compute_optimum =
+        |workload: &Workload, count| workload.compute_optimum(&workload.compute_balances(&workload.invoices[..count]));
+    let (amount, count) = (workload.invoices[0].amount.0, workload.invoices.len());
+    assert_eq!([3, count].map(|count| compute_optimum(&workload, count).0), [3 * amount, (count as i64 - 2) * amount]);
+
+    let [unpaid, paid] = [0.0, 1.0].map(|share| {
+        let options = GenerateOptions { payment_share: Some(share), ..GenerateOptions::new(Shape::Uniform, 200, 1) };
+        let workload = generate_workload(&options).unwrap();
+        (
+            compute_optimum(&workload, workload.invoices.len()),
+            compute_total_debt(&workload.compute_balances(&workload.invoices)),
+        )
+    });
+    assert_eq!(paid, (unpaid.0, unpaid.0));
+}
+
+#[test]
 fn hubs_have_the_documented_sizes() {
     let workload = generate_workload(&GenerateOptions::new(Shape::Hubs, 2000, 1)).unwrap();
     assert_eq!((workload.trustlines.len(), workload.get_backlog().len()), (15_000, 100_000));

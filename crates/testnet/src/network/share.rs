@@ -43,7 +43,7 @@ impl Share {
             let is_local = hosts.find_host(graph.get_creditor(invoice)) == hosts.index;
             invoice.hash(&mut hasher);
             if let Some(time_ms) = invoice.time_ms {
-                summary.live_invoice_count += 1;
+                summary.live_invoice_count += usize::from(!invoice.is_payment());
                 last_send_ms = time_ms.max(last_send_ms);
             } else {
                 summary.backlog_invoice_count += 1;
@@ -88,9 +88,8 @@ mod tests {
     #[test]
     fn a_round_ends_when_the_issuer_changes() {
         let mut rounds = Rounds::new(2);
-        let assigned = [(0, 0), (0, 0), (1, 1), (0, 1), (1, 1), (0, 0)].map(|(trustline, debtor_end)| {
-            rounds.assign_round(&Invoice { time_ms: None, id: String::new(), trustline, debtor_end, amount: Amount(1) })
-        });
+        let assigned = [(0, 0), (0, 0), (1, 1), (0, 1), (1, 1), (0, 0)]
+            .map(|(trustline, debtor_end)| rounds.assign_round(&Invoice::new(None, trustline, debtor_end, Amount(1))));
         assert_eq!((assigned, rounds.count), ([0, 0, 0, 1, 0, 2], 3));
     }
 

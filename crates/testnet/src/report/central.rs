@@ -64,31 +64,33 @@ fn cancel_optimum(workload: &Workload, balances: &mut [Amount]) {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
     use crate::workload::{Firm, Invoice, Trustline};
 
+    /// Returns the triangle 0, 1, 2 and the square 0, 1, 3, 4, which share their first edge. Each debt is 10.
+    pub fn build_triangle_and_square(square_closing_ms: u64) -> Workload {
+        let firms = vec![Firm { id: String::new(), name: String::new() }; 5];
+        let mut workload = Workload { firms, ..Workload::default() };
+        for (index, (debtor, creditor)) in [(0, 1), (1, 2), (2, 0), (1, 3), (3, 4), (4, 0)].into_iter().enumerate() {
+            let firms = [usize::min(debtor, creditor), usize::max(debtor, creditor)];
+            workload.trustlines.push(Trustline { firms, limits: [Amount(10); 2] });
+            let time_ms = Some(if index == 5 { square_closing_ms } else { 0 });
+            let invoice = Invoice::new(time_ms, index, usize::from(debtor > creditor), Amount(10));
+            workload.invoices.push(Invoice { id: "1".into(), ..invoice });
+        }
+        workload
+    }
+
     #[test]
     fn the_solver_misses_a_longer_loop_that_closes_after_its_run() {
-        // The triangle 0, 1, 2 and the square 0, 1, 3, 4 share their first edge.
-        let edges = [(0, 1), (1, 2), (2, 0), (1, 3), (3, 4), (4, 0)];
         for (last_time_ms, expected_debt) in [(599_000, 20), (600_000, 30)] {
-            let firms = vec![Firm { id: String::new(), name: String::new() }; 5];
-            let (mut workload, mut results) = (Workload { firms, ..Workload::default() }, Vec::new());
-            for (index, (debtor, creditor)) in edges.into_iter().enumerate() {
-                let firms = [usize::min(debtor, creditor), usize::max(debtor, creditor)];
-                workload.trustlines.push(Trustline { firms, limits: [Amount(10); 2] });
-                let (time_ms, debtor_end) =
-                    (Some(if index == 5 { last_time_ms } else { 0 }), usize::from(debtor > creditor));
-                workload.invoices.push(Invoice {
-                    time_ms,
-                    id: String::new(),
-                    trustline: index,
-                    debtor_end,
-                    amount: Amount(10),
-                });
-                results.push(InvoiceResult { index, outcome: InvoiceOutcome::Saved, latency: Duration::ZERO });
-            }
+            let workload = build_triangle_and_square(last_time_ms);
+            let results = [0, 1, 2, 3, 4, 5].map(|index| InvoiceResult {
+                index,
+                outcome: InvoiceOutcome::Saved,
+                latency: Duration::ZERO,
+            });
             let balances = workload.compute_balances(&workload.invoices);
             let debt = BalanceChanges::new(&workload, &results).compute_remaining_debt(&workload, &balances);
             assert_eq!(debt, Amount(expected_debt));

@@ -106,7 +106,8 @@ impl InvoiceTally {
     /// Collects `results`. `faulted_firms` are firm indexes.
     pub fn new(workload: &Workload, results: &[InvoiceResult], faulted_firms: &BTreeSet<usize>) -> Self {
         let hubs = workload.find_hubs();
-        let answers = results.iter().map(|&InvoiceResult { index, outcome, latency }| {
+        let invoice_results = results.iter().filter(|result| !workload.invoices[result.index].is_payment());
+        let answers = invoice_results.map(|&InvoiceResult { index, outcome, latency }| {
             let invoice = &workload.invoices[index];
             let (firms, send_second) =
                 (workload.trustlines[invoice.trustline].firms, invoice.time_ms.unwrap_or(0) / 1000);

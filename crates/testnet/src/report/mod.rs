@@ -2,6 +2,7 @@
 
 mod central;
 mod cycles;
+mod days;
 mod invoices;
 mod queues;
 mod score;
@@ -19,6 +20,7 @@ use crate::checker::{HistoryReport, MAX_CLEARING_SECONDS, MAX_CLEARING_TIME, Pro
 use crate::workload::Workload;
 pub use central::BalanceChanges;
 pub use cycles::{CycleInvoice, CycleReport, list_cycle_invoices};
+pub use days::{DayScore, DayTally};
 pub use invoices::{InvoiceOutcome, InvoiceReport, InvoiceResult, InvoiceTally, Latencies};
 pub use queues::{QueueReport, QueueTimes, summarize_queues};
 pub use score::{
@@ -177,7 +179,7 @@ impl WorkloadSummary {
             firm_count: workload.firms.len(),
             trustline_count: workload.trustlines.len(),
             backlog_invoice_count: workload.get_backlog().len(),
-            live_invoice_count: workload.get_live_invoices().len(),
+            live_invoice_count: workload.get_live_invoices().iter().filter(|invoice| !invoice.is_payment()).count(),
             fault_count: workload.faults.len(),
             unconnected_trustlines: (workload.list_unconnected_debts())
                 .map(|debt| [debt.debtor, debt.creditor].map(|firm| workload.firms[firm].id.clone()))

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{Amount, Time};
 
-use super::BalanceChanges;
+use super::{BalanceChanges, DayScore};
 use crate::checker::{LiftEdge, LiftKey, LogSummary, Settlement};
 use crate::workload::{Workload, compute_total_debt};
 
@@ -52,6 +52,12 @@ pub struct ScoreReport {
     pub hindsight_percent: Option<f64>,
     /// The hindsight score of an exact central solver that clears the same saved invoices every 10 minutes.
     pub central_hindsight_percent: Option<f64>,
+    /// For a live run: the sum of [`DayScore::cancelled`] as a share of the sum of [`DayScore::optimum`].
+    pub day_percent: Option<f64>,
+    /// The same for [`DayScore::online_solver_cancelled`].
+    pub online_solver_day_percent: Option<f64>,
+    /// The result of each day.
+    pub days: Vec<DayScore>,
     /// The score over time, without the samples that repeat the previous one.
     pub timeline: Vec<ScorePoint>,
 }

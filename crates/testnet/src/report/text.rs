@@ -116,6 +116,14 @@ impl Display for ScoreReport {
         if let Some(percent) = self.central_hindsight_percent {
             write_line(formatter, "  central", format_args!("{percent:.2}% with an exact solver every 10 minutes"))?;
         }
+        if let (Some(percent), Some(solver_percent)) = (self.day_percent, self.online_solver_day_percent) {
+            write_line(formatter, "Day score", format_args!("{percent:.2}% of the optimum at closing time"))?;
+            write_line(
+                formatter,
+                "  central",
+                format_args!("{solver_percent:.2}% with an exact solver of the online firms"),
+            )?;
+        }
         write_line(formatter, "Time to 90%", format_optional(self.seconds_to_90_percent, " s"))?;
         write_line(formatter, "Time to 99%", format_optional(self.seconds_to_99_percent, " s"))
     }

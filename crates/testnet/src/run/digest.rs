@@ -13,8 +13,8 @@ use super::snapshot::StartingPoint;
 use crate::checker::{LogSummary, Shard, ShardReport};
 use crate::network::Share;
 use crate::report::{
-    BalanceChanges, CycleInvoice, CycleReport, InvoiceOutcome, InvoiceResult, InvoiceTally, LiftIndex, PastBalances,
-    QueueTimes, Report, ResourceReport, Sample, ScoreReport, SilenceReport, TrafficTally, index_lifts,
+    BalanceChanges, CycleInvoice, CycleReport, DayTally, InvoiceOutcome, InvoiceResult, InvoiceTally, LiftIndex,
+    PastBalances, QueueTimes, Report, ResourceReport, Sample, ScoreReport, SilenceReport, TrafficTally, index_lifts,
     list_cycle_invoices, summarize_queues,
 };
 use crate::workload::{Workload, compute_total_debt};
@@ -48,6 +48,7 @@ pub struct LogDigest {
     /// The live invoices without a final answer whose trustline is not disconnected for good.
     unanswered_count: usize,
     changes: BalanceChanges,
+    days: DayTally,
     cycle_invoices: Vec<CycleInvoice>,
     /// The balances without any lift. A backlog run leaves them out, because they equal `cutoff_balances`.
     invoiced_balances: PastBalances,
@@ -87,6 +88,7 @@ impl LogDigest {
             invoices: InvoiceTally::new(workload, results, &faults.faulted_firms),
             unanswered_count: pairs.filter(|pair| !faults.lost.is_disconnected(pair.map(|firm| firm as u32))).count(),
             changes: BalanceChanges::new(workload, results),
+            days: DayTally::new(workload, &plan.days, summaries, plan.start),
             cycle_invoices: list_cycle_invoices(workload, results, summaries, plan.start),
             invoiced_balances: plan
                 .last_saved_at
@@ -110,6 +112,7 @@ impl LogDigest {
     pub fn add_shard(mut self, shard: Shard, plan: &CheckPlan, faults: &FirmFaults) -> Self {
         let lifts = index_lifts(&shard.lift_parts);
         self.cutoff_balances.complete_lifts(&shard.lift_parts, &lifts, plan.get_cutoff());
+        self.days.complete_lifts(&plan.days, &shard.lift_parts, &lifts, plan.start);
         let late_reservations = faults.outages.check_resolution(&shard.lift_parts, faults.history.healed_at);
         let mut digest = Self {
             lifted_amounts: sum_lifts_by_step(&lifts, plan.get_cutoff(), plan.get_clock_start()),
@@ -125,6 +128,7 @@ impl LogDigest {
         self.invoices.merge(other.invoices);
         self.unanswered_count += other.unanswered_count;
         self.changes.merge(other.changes);
+        self.days.merge(other.days);
         self.cycle_invoices.extend(other.cycle_invoices);
         self.invoiced_balances.merge(other.invoiced_balances);
         self.cutoff_balances.merge(other.cutoff_balances);
@@ -229,6 +233,7 @@ impl RunDigest {
         if plan.last_saved_at.is_some() {
             report.score.set_hindsight(workload, &logs.invoiced_balances.sum_balances(workload), &logs.changes);
         }
+        logs.days.set_scores(&mut report.score, workload, &plan.days, &share.backlog_balances);
         let traffic: TrafficTally = hosts.iter().map(|host| host.traffic.clone()).sum();
         report.traffic = traffic.build_report(workload, report);
     }

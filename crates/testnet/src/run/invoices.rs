@@ -7,6 +7,7 @@ use anyhow::{bail, ensure};
 use axum::http::{HeaderValue, Method, StatusCode};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt};
+use serde_json::json;
 use sinbrook_books::calendar::read_wall_clock;
 use sinbrook_node::api::invoices::InvoiceRequest;
 use sinbrook_node::api::{BatchResult, MAX_BATCH_ITEMS, QueueReason, Receipt, SaveState};
@@ -143,7 +144,13 @@ async fn post_invoice(
         return Ok((InvoiceOutcome::Unanswered, None));
     }
     let request = build_request(network, index);
-    let mut response = node.api.send(Method::POST, "/v1/invoices", Some(&request)).await?;
+    let mut response = if network.workload.invoices[index].is_payment() {
+        let InvoiceRequest { trustline_id, number, amount, .. } = &request;
+        let payment = json!({"kind": "payment", "trustline_id": trustline_id, "number": number, "amount": amount});
+        node.api.send(Method::POST, "/v1/documents", Some(&payment)).await?
+    } else {
+        node.api.send(Method::POST, "/v1/invoices", Some(&request)).await?
+    };
     let outcome = match response.status() {
         StatusCode::CREATED | StatusCode::OK => InvoiceOutcome::Saved,
         StatusCode::CONFLICT | StatusCode::UNPROCESSABLE_ENTITY => InvoiceOutcome::Refused,

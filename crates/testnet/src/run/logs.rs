@@ -105,11 +105,11 @@ async fn flush_ledger(network: &Network, node: &Node) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the records by firm, trustline and invoice number. Of several with one number, a saved one counts.
+/// Returns the records by firm, trustline, kind and number. Of several with one number, a saved one counts.
 fn list_client_records<'a>(
     network: &'a Network,
     contents: &Contents,
-) -> HashMap<(usize, usize), BTreeMap<&'a str, ClientRecord>> {
+) -> HashMap<(usize, usize), BTreeMap<(DocumentKind, &'a str), ClientRecord>> {
     let mut records = HashMap::<_, BTreeMap<_, ClientRecord>>::new();
     for (index, invoice) in network.workload.invoices.iter().enumerate() {
         let Some(node) = network.find_node(network.workload.get_creditor(invoice)) else { continue };
@@ -122,11 +122,10 @@ fn list_client_records<'a>(
             InvoiceOutcome::Refused => Answer::Refused,
             InvoiceOutcome::Unanswered => Answer::Unknown,
         };
-        let record =
-            ClientRecord { kind: DocumentKind::Invoice, number: invoice.id.clone(), amount: invoice.amount, answer };
+        let record = ClientRecord { kind: invoice.kind, number: invoice.id.clone(), amount: invoice.amount, answer };
         let end_records = records.entry((node.firm, invoice.trustline)).or_default();
-        if end_records.get(invoice.id.as_str()).is_none_or(|earlier| earlier.answer != Answer::Saved) {
-            end_records.insert(invoice.id.as_str(), record);
+        if end_records.get(&(invoice.kind, invoice.id.as_str())).is_none_or(|earlier| earlier.answer != Answer::Saved) {
+            end_records.insert((invoice.kind, invoice.id.as_str()), record);
         }
     }
     records

@@ -9,6 +9,7 @@ use super::Run;
 use super::resolution::Outages;
 use crate::checker::{FaultHistory, LostFirms, MAX_HARMLESS_OUTAGE};
 use crate::report::{InvoiceOutcome, InvoiceResult};
+use crate::workload::Day;
 
 const MAX_SHARD_COUNT: usize = 64;
 
@@ -29,6 +30,8 @@ pub struct CheckPlan {
     pub end: Time,
     /// When the last live invoice was saved.
     pub last_saved_at: Option<Time>,
+    /// The days that are scored.
+    pub days: Vec<Day>,
 }
 
 /// The faults of a run, by firm.
@@ -83,6 +86,10 @@ impl Run<'_> {
             hosts: vec![hosts.index],
             host_outages: self.journal.get_contents().outages.iter().map(|&period| (hosts.index, period)).collect(),
             start: self.start,
+            days: self
+                .share
+                .workload
+                .list_days((self.share.summary.live_invoice_count > 0).then_some(self.share.last_send_ms)),
             last_saved_at: saved_results.map(|result| self.start + result.get_answer_time(&self.share.workload)).max(),
         };
         self.exchange.reduce_messages(&step, &own_part, CheckPlan::merge).await

@@ -9,12 +9,18 @@ use foldhash::HashMap;
 use serde::Serialize;
 use sinbrook_books::table::{Table, TableError, parse_decimal};
 use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::DocumentKind;
 
-use super::{Fault, FaultAction, Firm, Invoice, Trustline, Workload};
+use super::{Day, Fault, FaultAction, Firm, Invoice, Trustline, Workload};
 
 const FIRM_COLUMNS: [&str; 2] = ["firm", "name"];
 const TRUSTLINE_COLUMNS: [&str; 3] = ["lender", "borrower", "limit"];
-const INVOICE_COLUMNS: [&str; 5] = ["time_ms", "invoice_id", "creditor", "debtor", "amount"];
+/// The kind, the file and the columns of the invoices and of the payments, whose file is optional.
+const DOCUMENT_FILES: [(DocumentKind, &str, [&str; 5]); 2] = [
+    (DocumentKind::Invoice, "invoices.csv", ["time_ms", "invoice_id", "creditor", "debtor", "amount"]),
+    (DocumentKind::Payment, "payments.csv", ["time_ms", "payment_id", "creditor", "debtor", "amount"]),
+];
+const DAY_COLUMNS: [&str; 2] = ["opening_ms", "closing_ms"];
 const FAULT_COLUMNS: [&str; 4] = ["time_ms", "action", "firm", "duration_ms"];
 const MAX_ID_LENGTH: usize = 64;
 /// Bounds the sum of all invoices, so that no total overflows.
@@ -39,11 +45,11 @@ impl WorkloadError {
 /// Reads a workload directory without holding all of its invoices in memory.
 pub struct WorkloadReader {
     parser: Parser,
-    invoices_path: PathBuf,
+    directory: PathBuf,
 }
 
 impl WorkloadReader {
-    /// Reads and validates the firms, trustlines and faults in `directory`.
+    /// Reads and validates the firms, trustlines, faults and days in `directory`.
     ///
     /// With `relay_count`, it makes a [`RelayPlan`](super::RelayPlan).
     pub fn open(directory: &Path, relay_count: Option<usize>) -> Result<Self, WorkloadError> {
@@ -58,8 +64,12 @@ impl WorkloadReader {
         if faults_path.exists() {
             read_rows(&faults_path, FAULT_COLUMNS, |row| parser.add_fault(row))?;
         }
+        let days_path = directory.join("days.csv");
+        if days_path.exists() {
+            read_rows(&days_path, DAY_COLUMNS, |row| parser.add_day(row))?;
+        }
         relay_count.into_iter().for_each(|relay_count| parser.workload.assign_relays(relay_count));
-        Ok(Self { parser, invoices_path: directory.join("invoices.csv") })
+        Ok(Self { parser, directory: directory.into() })
     }
 
     /// Returns the workload without its invoices.
@@ -73,14 +83,21 @@ impl WorkloadReader {
         mut is_kept: impl FnMut(&Workload, &Invoice) -> bool,
     ) -> Result<Workload, WorkloadError> {
         let mut parser = self.parser;
-        read_rows(&self.invoices_path, INVOICE_COLUMNS, |row| {
-            let mut invoice = parser.parse_invoice(row)?;
-            let can_connect = parser.workload.relay_plan.as_mut().is_none_or(|plan| plan.route_invoice(&mut invoice));
-            if can_connect && is_kept(&parser.workload, &invoice) {
-                parser.workload.invoices.push(invoice);
+        for (kind, file_name, columns) in DOCUMENT_FILES {
+            let path = self.directory.join(file_name);
+            if kind == DocumentKind::Payment && !path.exists() {
+                continue;
             }
-            Ok(())
-        })?;
+            read_rows(&path, columns, |row| {
+                let mut invoice = parser.parse_invoice(kind, columns[1], row)?;
+                let can_connect =
+                    parser.workload.relay_plan.as_mut().is_none_or(|plan| plan.route_invoice(&mut invoice));
+                if can_connect && is_kept(&parser.workload, &invoice) {
+                    parser.workload.invoices.push(invoice);
+                }
+                Ok(())
+            })?;
+        }
         parser.workload.sort_by_time();
         Ok(parser.workload)
     }
@@ -105,11 +122,18 @@ impl Workload {
         });
         write_rows(&directory.join("trustlines.csv"), &TRUSTLINE_COLUMNS, limits)?;
 
-        let invoices = self.invoices.iter().map(|invoice| {
-            let (creditor, debtor) = (get_id(self.get_creditor(invoice)), get_id(self.get_debtor(invoice)));
-            (invoice.time_ms, &invoice.id, creditor, debtor, invoice.amount.to_string())
-        });
-        write_rows(&directory.join("invoices.csv"), &INVOICE_COLUMNS, invoices)?;
+        for (kind, file_name, columns) in DOCUMENT_FILES {
+            let invoices = self.invoices.iter().filter(|invoice| invoice.kind == kind).map(|invoice| {
+                let (creditor, debtor) = (get_id(self.get_creditor(invoice)), get_id(self.get_debtor(invoice)));
+                (invoice.time_ms, &invoice.id, creditor, debtor, invoice.amount.to_string())
+            });
+            write_rows(&directory.join(file_name), &columns, invoices)?;
+        }
+        write_rows(
+            &directory.join("days.csv"),
+            &DAY_COLUMNS,
+            self.days.iter().map(|day| (day.opening_ms, day.closing_ms)),
+        )?;
 
         let faults =
             self.faults.iter().map(|fault| (fault.time_ms, fault.action, get_id(fault.firm), fault.duration_ms));
@@ -241,10 +265,17 @@ impl Parser {
         Ok(())
     }
 
-    fn parse_invoice(&mut self, [time_ms, id, creditor, debtor, amount]: [&str; 5]) -> Result<Invoice, String> {
-        let time_ms = (!time_ms.is_empty()).then(|| parse_milliseconds("time_ms", time_ms)).transpose()?;
+    fn parse_invoice(
+        &mut self,
+        kind: DocumentKind,
+        id_column: &str,
+        [time_ms, id, creditor, debtor, amount]: [&str; 5],
+    ) -> Result<Invoice, String> {
+        let time_ms = (!time_ms.is_empty() || kind == DocumentKind::Payment)
+            .then(|| parse_milliseconds("time_ms", time_ms))
+            .transpose()?;
         if id.is_empty() || id.len() > MAX_ID_LENGTH || id.contains(char::is_control) {
-            return Err(format!("invoice_id {id:?} must be 1 to {MAX_ID_LENGTH} bytes without control characters"));
+            return Err(format!("{id_column} {id:?} must be 1 to {MAX_ID_LENGTH} bytes without control characters"));
         }
         let (firms, debtor_end) = self.find_pair(("creditor", creditor), ("debtor", debtor))?;
         let Some(&trustline) = self.trustline_indexes.get(&firms) else {
@@ -257,7 +288,7 @@ impl Parser {
         } else if self.total_amount > MAX_TOTAL {
             return Err(format!("the sum of all amounts exceeds {MAX_TOTAL}"));
         }
-        Ok(Invoice { time_ms, id: id.into(), trustline, debtor_end, amount })
+        Ok(Invoice { kind, time_ms, id: id.into(), trustline, debtor_end, amount })
     }
 
     fn add_fault(&mut self, [time_ms, action, firm, duration_ms]: [&str; 4]) -> Result<(), String> {
@@ -269,6 +300,18 @@ impl Parser {
             duration_ms: parse_milliseconds("duration_ms", duration_ms)?,
         };
         self.workload.faults.push(fault);
+        Ok(())
+    }
+
+    fn add_day(&mut self, [opening_ms, closing_ms]: [&str; 2]) -> Result<(), String> {
+        let (opening_ms, closing_ms) =
+            (parse_milliseconds("opening_ms", opening_ms)?, parse_milliseconds("closing_ms", closing_ms)?);
+        if closing_ms <= opening_ms || self.workload.days.last().is_some_and(|day| opening_ms < day.closing_ms) {
+            return Err(format!(
+                "opening_ms {opening_ms} must precede closing_ms {closing_ms}, and follow the previous day"
+            ));
+        }
+        self.workload.days.push(Day { opening_ms, closing_ms });
         Ok(())
     }
 
@@ -312,6 +355,7 @@ mod tests {
             live_rate: Some(20.0),
             hot_trustline_count: 1,
             fault_count: 8,
+            payment_share: Some(0.2),
             ..GenerateOptions::new(Shape::Hubs, 60, 1)
         };
         let workload = generate_workload(&options).unwrap();

@@ -10,6 +10,7 @@ use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use sinbrook_protocol::ledger::DocumentKind;
 use sinbrook_protocol::{Amount, Time};
 
 use crate::optimum::{Debt, compute_max_circulation};
@@ -30,10 +31,12 @@ pub struct Workload {
     pub firms: Vec<Firm>,
     /// The trustlines. A pair of firms has at most one.
     pub trustlines: Vec<Trustline>,
-    /// The backlog in file order, then the live invoices by time.
+    /// The backlog in file order, then the live invoices and payments by time.
     pub invoices: Vec<Invoice>,
     /// The faults by time.
     pub faults: Vec<Fault>,
+    /// The working days, in order. See [`Workload::list_days`].
+    pub days: Vec<Day>,
     /// `None` if every firm has an open port. No file holds it.
     pub relay_plan: Option<RelayPlan>,
 }
@@ -56,9 +59,20 @@ pub struct Trustline {
     pub limits: [Amount; 2],
 }
 
-/// An invoice that the creditor posts.
+/// The period over which one day score is measured. Its times count from the start of the live phase.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Day {
+    /// The time of the opening balances.
+    pub opening_ms: u64,
+    /// The closing time.
+    pub closing_ms: u64,
+}
+
+/// An invoice, or a received bank payment, that the creditor posts.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Invoice {
+    /// [`DocumentKind::Invoice`] or [`DocumentKind::Payment`].
+    pub kind: DocumentKind,
     /// The send time from the start of the live phase, or `None` for the backlog.
     pub time_ms: Option<u64>,
     /// The invoice number.
@@ -130,6 +144,16 @@ impl Trustline {
 }
 
 impl Invoice {
+    /// Returns an invoice with an empty `id`.
+    pub fn new(time_ms: Option<u64>, trustline: usize, debtor_end: usize, amount: Amount) -> Self {
+        Self { kind: DocumentKind::Invoice, time_ms, id: String::new(), trustline, debtor_end, amount }
+    }
+
+    /// Returns whether it lowers the debt.
+    pub fn is_payment(&self) -> bool {
+        self.kind == DocumentKind::Payment
+    }
+
     /// Returns whether `id` starts with [`NEW_CYCLE_PREFIX`].
     pub fn is_in_new_cycle(&self) -> bool {
         self.id.starts_with(NEW_CYCLE_PREFIX)
@@ -137,7 +161,7 @@ impl Invoice {
 
     /// Returns what the invoice adds to the balance of its trustline.
     pub fn get_balance_change(&self) -> Amount {
-        if self.debtor_end == 0 { self.amount } else { -self.amount }
+        if (self.debtor_end == 0) != self.is_payment() { self.amount } else { -self.amount }
     }
 }
 
@@ -156,6 +180,19 @@ impl Workload {
     /// Returns the invoices that have a send time.
     pub fn get_live_invoices(&self) -> &[Invoice] {
         &self.invoices[self.get_backlog().len()..]
+    }
+
+    /// Returns `days`, or without any the one day that closes at `last_send_ms`, the time of the last live invoice.
+    pub fn list_days(&self, last_send_ms: Option<u64>) -> Vec<Day> {
+        let only_day =
+            last_send_ms.filter(|_| self.days.is_empty()).map(|closing_ms| Day { opening_ms: 0, closing_ms });
+        self.days.iter().copied().chain(only_day).collect()
+    }
+
+    /// Returns the firms that have a fault at `time_ms`. One that ends at that time counts.
+    pub fn find_absent(&self, time_ms: u64) -> BTreeSet<usize> {
+        let is_active = |fault: &&Fault| (fault.time_ms..=fault.time_ms + fault.duration_ms).contains(&time_ms);
+        self.faults.iter().filter(is_active).map(|fault| fault.firm).collect()
     }
 
     /// Returns the index of the firm that posts `invoice`.
