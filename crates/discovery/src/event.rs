@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sinbrook_ledger::{Amount, LinkId, ReservationStage, Time};
+use sinbrook_ledger::{Amount, Direction, LinkId, ReservationStage, Time};
 
 use crate::DiscoveryMessage;
 
@@ -11,13 +11,13 @@ use crate::DiscoveryMessage;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RouteId(pub u64);
 
-/// This node's role on an edge.
+/// This node's end of an edge in a lift.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// This node owes the peer. In a lift it is the upstream edge.
-    Debtor,
-    /// The peer owes this node. In a lift it is the downstream edge.
-    Creditor,
+    /// The lift raises this node's balance: it is the creditor of a cancel, or the debtor of a restore. It reserves.
+    Upstream,
+    /// The lift lowers this node's balance.
+    Downstream,
 }
 
 /// Why the debts of a link have changed.
@@ -38,6 +38,10 @@ pub struct ReservationEvent {
     pub claim_id: RouteId,
     /// This node's role on the edge.
     pub role: Role,
+    /// Whether the reservation cancels or restores debt.
+    pub direction: Direction,
+    /// Whether a cancel on the edge can be restored once it has committed.
+    pub is_correctable: bool,
     /// The reserved amount.
     pub amount: Amount,
     /// What happened to the reservation.
@@ -47,7 +51,7 @@ pub struct ReservationEvent {
 impl ReservationEvent {
     /// Returns the change of this node's outflow: a reservation takes its amount from the plan, and an abort returns it.
     pub(crate) fn get_outflow_change(&self) -> Amount {
-        let outflow = if self.role == Role::Debtor { self.amount } else { -self.amount };
+        let outflow = if self.role == Role::Downstream { self.amount } else { -self.amount };
         match self.stage {
             ReservationStage::Reserved => -outflow,
             ReservationStage::Committed => Amount::ZERO,
@@ -67,10 +71,12 @@ pub enum DiscoveryOutput {
     StartLift {
         /// The claim.
         claim_id: RouteId,
-        /// The last edge, on which this node is the debtor.
+        /// The last edge, on which this node is downstream.
         upstream: LinkId,
-        /// The first edge, on which this node is the creditor.
+        /// The first edge, on which this node is upstream.
         downstream: LinkId,
+        /// Whether the lift cancels or restores debt on the first edge.
+        direction: Direction,
         /// The amount.
         amount: Amount,
         /// The number of edges on the loop, at least 3.
@@ -84,12 +90,12 @@ pub enum DiscoveryOutput {
 /// What loop detection does with the debt of one trustline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ClearingState {
-    /// New debt waits for the next batch.
+    /// New debt, or a small planned amount, waits for the next batch.
     Deferred {
         /// The start of that batch on the node's clock. Further invoices in the network can delay it.
         batch_time: Time,
     },
-    /// The trustline's link takes no part in clearing, or the node waits for another link with debt to connect.
+    /// The trustline's link takes no part in clearing.
     WaitingForLink,
     /// The neighbours are planning the debt, or lifting its plan.
     Planning,

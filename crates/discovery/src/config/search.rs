@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
+/// The longest lifetime of a route, and the longest suspension of a link.
+pub const MAX_WAIT: Duration = Duration::from_secs(400);
+/// Walks wait for this time after an admission of debt.
+pub const WALK_DELAY_HOPS: u32 = 48;
 /// A node with a plan starts a walk within this time, unless another walk passes. Each of its walks doubles that time,
-/// up to the maximum, until its plan grows.
+/// up to the maximum, until its plan grows. The first time shrinks with the period of batches.
 pub const WALK_INTERVAL_HOPS: u32 = 8000;
 pub const MAX_WALK_INTERVAL: Duration = Duration::from_secs(120);
 /// The first delay is a random fraction of that time to this power, so many walks start as soon as the plan is ready.
@@ -59,5 +63,10 @@ pub const MAX_RELEASED_WALK_COUNT: u8 = 8;
 pub const MIN_RELEASE_PERIOD: Duration = Duration::from_secs(30);
 /// A debtor need not answer a probe that follows its last answer within this time.
 pub const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(5);
-/// A longer wait for convergence, or a longer pause of the node, explains the expiry of all walks that were open during it.
+/// A longer pause of the node, or a longer wait for the reach, explains the expiry of all walks that were open during it.
 pub const MAX_WALK_DELAY: Duration = Duration::from_secs(15);
+/// A link leaves the plan once it has been a dead end for one to two times this long, after all honest reasons have ended.
+pub const DEAD_END_TIMEOUT: Duration = Duration::from_secs(40);
+/// A link leaves the plan for this time, which doubles with each exclusion up to this many times. A commit halves it.
+pub const EXCLUSION_TIME: Duration = Duration::from_secs(60);
+pub const MAX_EXCLUSION_DOUBLING_COUNT: u32 = 6;

@@ -3,8 +3,6 @@
 //! A stale level costs at most a push that comes back, or a pause in a rise. So an end is told of a rise only when that uses
 //! up much of its *slack*, which is its distance from pushing.
 
-use sinbrook_ledger::Amount;
-
 use super::edge::Edge;
 use crate::config::{EDGE_GAIN, MAX_TRUSTED_GAP, SLACK_DIVISOR, TARGET_AGE};
 
@@ -14,8 +12,6 @@ pub struct Announcements {
     /// The peer's level, and its last rise unless this end has made a request since.
     pub peer_level: i64,
     peer_rise: i64,
-    /// Whether the peer's level is a remembered one, which the peer may lower once.
-    pub is_remembered: bool,
     /// The most that counts of a distant level when the node returns excess to the peer.
     pub trusted_level: Option<i64>,
     /// The peer's slack when its last message arrived.
@@ -37,7 +33,7 @@ impl Announcements {
     /// its rises would trap all excess, so it counts as rising anyway.
     fn handle_peer_level(&mut self, level: i64, has_pushed: bool, step: i64) {
         let is_returned = has_pushed && std::mem::take(&mut self.has_pushed_last);
-        if level > self.peer_level || (level < self.peer_level && std::mem::take(&mut self.is_remembered)) {
+        if level > self.peer_level {
             (self.peer_rise, self.peer_level, self.return_count) = (level - self.peer_level, level, 0);
         } else if is_returned && self.return_count < TARGET_AGE {
             self.return_count += 1;
@@ -101,12 +97,12 @@ impl Edge {
             true => step.max(peer_slack - peer_slack / SLACK_DIVISOR),
             false => step + self.get_peer_slack(sent_level, step).max(0) / SLACK_DIVISOR,
         };
-        let can_peer_push = self.outflow > -self.get_unpruned_receivable();
-        (can_peer_push && level - sent_level >= min_rise) || self.levels.has_unsent_request
+        (level - sent_level >= min_rise && self.outflow > self.get_bounds().min) || self.levels.has_unsent_request
     }
 
     /// Returns how far the peer could rise before it would push to a node at `level`.
     fn get_peer_slack(&self, level: i64, step: i64) -> i64 {
-        level + step + if self.outflow > Amount::ZERO { EDGE_GAIN } else { -EDGE_GAIN } - self.levels.peer_level
+        let cost = if self.outflow <= self.get_bounds().zero { EDGE_GAIN } else { -EDGE_GAIN };
+        level + step + cost - self.levels.peer_level
     }
 }

@@ -1,92 +1,108 @@
 //! How documents, claims and lifts change the debts and the plan of a link.
 
-use sinbrook_ledger::{Amount, Debts, LinkId, Time};
+use sinbrook_ledger::{Amount, Debts, Direction, LinkId, ReservationStage};
 
 use super::Planner;
-use super::edge::{EdgeState, exceeds_debts};
+use super::edge::{Bounds, Edge};
 use super::prune::Pruning;
 use super::returns::Returns;
-use crate::config::EDGE_GAIN;
-use crate::{ReservationEvent, ReservationStage, Role};
+use crate::{ReservationEvent, Role};
 
 impl Planner {
-    /// Takes the debts of `link` after a document. Returns whether the node has deferred a payable that it would plan, excess, or
-    /// the withdrawal of its pruning, which would disturb the plan of a backlog.
-    pub fn handle_debts(&mut self, link: LinkId, debts: Debts) -> bool {
+    /// Takes the `debts` of `link` after any change but an entry of a lift of this epoch. A change that would cause a push is
+    /// deferred, and so is the withdrawal of the node's pruning.
+    pub fn handle_debts(&mut self, link: LinkId, debts: Debts) {
+        let Some(edge) = self.get_edge(link).filter(|edge| edge.debts != debts) else { return };
+        let admitted = edge.admitted.unwrap_or(edge.get_unpruned_bounds());
+        let undeferred = Edge { debts, admitted: None, ..edge.clone() };
+        let can_join_components =
+            self.reach.bits != 0 && admitted.max <= Amount::ZERO && debts.payable > edge.debts.payable;
+        let is_deferred = can_join_components
+            || undeferred.get_residual().is_some_and(|residual| residual.level + self.get_step() < self.level);
         if matches!(self.pruning, Pruning::Active | Pruning::Frozen) {
             (self.pruning, self.has_outdated_pruning) = (Pruning::Frozen, true);
         }
-        let cancelled = self.get_outflow(link).min(self.get_payable(link)) - debts.payable;
-        let defers_excess = cancelled > Amount::ZERO && !self.is_small_network();
-        if defers_excess {
-            self.deferred_excess += i128::from(cancelled.0);
-        }
-        self.update_debts(link, debts) || self.has_outdated_pruning || defers_excess
-    }
-
-    fn update_debts(&mut self, link: LinkId, debts: Debts) -> bool {
-        let Some(edge) = self.get_edge(link) else { return false };
-        let increase = debts.payable - edge.debts.payable;
-        let can_join_components = self.reach.bits != 0 && edge.debts.payable == edge.deferred;
-        let is_deferred = increase > Amount::ZERO
-            && (can_join_components || edge.levels.peer_level - EDGE_GAIN + self.get_step() < self.level);
-        let deferred = edge.deferred + if is_deferred { increase } else { increase.min(Amount::ZERO) };
-        self.update_edge(link, |edge| (edge.debts, edge.deferred) = (debts, deferred.max(Amount::ZERO)));
+        self.update_edge(link, |edge| (edge.debts, edge.admitted) = (debts, is_deferred.then_some(admitted)));
         self.update_separation(link, false);
-        is_deferred
+        match is_deferred {
+            true => self.deferred_links.insert(link),
+            false => self.deferred_links.remove(&link),
+        };
     }
 
-    /// Takes the debts of `link` when it comes up, and after a lift of an earlier epoch, whose abort returns its amount to
-    /// a restored plan. Returns whether the node has deferred a payable that it would plan.
-    pub fn handle_recovery(&mut self, link: LinkId, debts: Debts) -> bool {
-        let increase = debts.payable - self.get_payable(link);
-        if !self.is_restoring() && self.get_edge(link).is_some_and(|edge| exceeds_debts(debts, edge.max_debts)) {
+    pub fn is_deferred(&self, link: LinkId) -> bool {
+        self.deferred_links.contains(&link)
+    }
+
+    /// Returns whether a change of the debts waits for a batch.
+    pub fn has_deferred_debt(&self) -> bool {
+        !self.deferred_links.is_empty() || self.has_outdated_pruning
+    }
+
+    /// Makes all deferred changes part of the plan.
+    pub fn admit_deferred_debt(&mut self) {
+        if std::mem::take(&mut self.has_outdated_pruning) {
             self.withdraw_pruning();
         }
-        let is_deferred = self.update_debts(link, debts);
-        if self.get_edge(link).is_some_and(|edge| edge.state == EdgeState::Restored) {
-            self.restore_payable(link, increase);
+        for link in std::mem::take(&mut self.deferred_links) {
+            self.update_edge(link, |edge| edge.admitted = None);
         }
-        is_deferred
     }
 
-    /// Takes the debts of `link` after an entry of a lift.
-    pub fn handle_lift(&mut self, link: LinkId, debts: Debts, event: ReservationEvent, series_end: Time) {
+    /// Takes the `debts` of `link` after an entry of a lift, which leaves the planned balance as it is.
+    pub fn handle_lift(&mut self, link: LinkId, debts: Debts, event: ReservationEvent) {
         self.pruning = self.pruning.max(Pruning::Frozen);
         let change = event.get_outflow_change();
-        (self.lifted, self.lift_series_end) = (self.lifted + i128::from(change.0.max(0)), series_end);
-        let level = self.level - self.get_step();
+        self.lifted += i128::from(change.0.max(0));
         self.update_edge(link, |edge| {
-            (edge.claim_level, edge.returns) = (level, Returns::default());
-            (edge.debts, edge.deferred) = (debts, edge.deferred.min(debts.payable));
-            edge.outflow += change;
-            let Debts { payable, receivable, .. } = &mut edge.reserved;
-            let reserved = if event.role == Role::Debtor { payable } else { receivable };
-            *reserved += if event.stage == ReservationStage::Reserved { event.amount } else { -event.amount };
+            (edge.debts, edge.outflow) = (debts, edge.outflow + change);
+            edge.admitted = edge.admitted.map(|bounds| bounds.combine(bounds, |bound, _| bound + change));
             if event.stage == ReservationStage::Committed {
-                let Debts { payable, receivable, .. } = &mut edge.max_debts;
-                let max_debt = if event.role == Role::Debtor { payable } else { receivable };
-                *max_debt = (*max_debt - event.amount).max(Amount::ZERO);
+                edge.returns = Returns::default();
             }
         });
     }
 
-    pub fn admit_deferred_debt(&mut self, link: LinkId) {
-        self.deferred_excess = 0;
-        if std::mem::take(&mut self.has_outdated_pruning) {
-            self.withdraw_pruning();
-        }
-        self.age = 0;
-        self.update_edge(link, |edge| edge.deferred = Amount::ZERO);
+    /// Adds to the bounds of `link` what the commit of the open reservation of `event` will add, times `sign`.
+    pub fn adjust_awaited(&mut self, link: LinkId, event: ReservationEvent, sign: i16) {
+        let mut debts = Debts::default();
+        *match (event.role, event.direction) {
+            (_, Direction::Cancel) if !event.is_correctable => return,
+            (Role::Upstream, Direction::Cancel) => &mut debts.restorable_receivable,
+            (Role::Upstream, Direction::Restore) => &mut debts.payable,
+            (Role::Downstream, Direction::Cancel) => &mut debts.restorable_payable,
+            (Role::Downstream, Direction::Restore) => &mut debts.receivable,
+        } = Amount(i64::from(sign) * event.amount.0);
+        self.update_edge(link, |edge| {
+            edge.awaited = edge.awaited.combine(Bounds::from_debts(debts), |bound, change| bound + change);
+        });
     }
 
+    /// Takes a `change` of what claims hold on `link`. Pushes ignore claims, because a later lift can undo an earlier one.
     pub fn adjust_claimed(&mut self, link: LinkId, change: Amount) {
-        let level = self.level - self.get_step();
-        self.update_edge(link, |edge| (edge.claimed, edge.claim_level) = (edge.claimed + change, level));
+        if let Some(Some(edge)) = self.edges.get_mut(link.get_index()) {
+            edge.claimed += change;
+        }
     }
 
     /// Hides the excess of a lift that has reserved only one of the node's two edges.
     pub fn adjust_excess(&mut self, change: Amount) {
         self.excess += i128::from(change.0);
+    }
+
+    /// Pushes back at most `amount` of the pending amount of `link`, and returns how much that was.
+    pub fn withdraw_pending_amount(&mut self, link: LinkId, amount: Amount) -> Amount {
+        let amount = amount.min(self.get_pending_amount(link));
+        self.update_edge(link, |edge| edge.push(amount));
+        amount
+    }
+
+    /// Returns the most that a further lift may reserve on `link`, and in which direction. No lift takes a balance past zero.
+    pub fn get_claimable_amount(&self, link: LinkId) -> (Amount, Direction) {
+        let Some(edge) = self.get_edge(link) else { return (Amount::ZERO, Direction::Cancel) };
+        match edge.debts.receivable {
+            Amount::ZERO => (edge.get_pending_amount() - edge.claimed, Direction::Restore),
+            receivable => (edge.get_pending_amount().min(receivable) - edge.claimed, Direction::Cancel),
+        }
     }
 }

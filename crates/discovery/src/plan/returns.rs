@@ -1,8 +1,9 @@
 //! The detection of a peer that returns all excess at false levels, which would make the whole network rise without end.
 //!
 //! An honest peer returns a push only after a rise or from above this node, which can then catch up with it. A peer that stays
-//! a little above this node cannot be told from an honest one, and is not detected.
+//! a little above this node is detected only by how long that lasts. If it was honest, later lifts repair the exclusion.
 
+use sinbrook_ledger::Time;
 use crate::config::*;
 
 /// The levels of the two ends at the arrival of a message.
@@ -25,13 +26,23 @@ pub struct Returns {
     /// The number of those returns, and by how much this end has risen between the first and the last.
     distant_return_count: u16,
     common_rise: i64,
+    /// The last of a series of returns at any levels, their number, and this end's level at the first and at the last.
+    returned_at: Time,
+    return_count: u16,
+    levels: (i64, i64),
 }
 
 impl Returns {
     /// Takes the `sample` of a message. If that returns a push, `sent_level` is the level that the peer was last told.
     /// No loop explains a gap of over `max_gap`.
-    pub fn handle_message(&mut self, sample: LevelSample, sent_level: Option<i64>, max_gap: i64) {
+    pub fn handle_message(&mut self, now: Time, sample: LevelSample, sent_level: Option<i64>, max_gap: i64) {
         let LevelSample { level, peer_level, is_clamped } = sample;
+        if sent_level.is_some() {
+            if now - self.returned_at > RETURN_MEMORY {
+                (self.return_count, self.levels.0) = (0, level);
+            }
+            (self.returned_at, self.return_count, self.levels.1) = (now, self.return_count.saturating_add(1), level);
+        }
         if peer_level != self.peer_level {
             (self.peer_level, self.low_return_count) = (peer_level, 0);
         } else if sent_level.is_some_and(|sent_level| peer_level < sent_level - 2 * EDGE_GAIN) {
@@ -50,10 +61,11 @@ impl Returns {
         }
     }
 
-    /// Returns whether no honest peer would have made these returns.
-    pub fn has_reached_limit(&self) -> bool {
+    /// Returns whether no honest peer would have made these returns to a node with `step`.
+    pub fn has_reached_limit(&self, step: i64) -> bool {
         self.low_return_count >= MAX_LOW_RETURN_COUNT
             || (self.distant_return_count >= MAX_DISTANT_RETURN_COUNT && self.common_rise > MAX_COMMON_RISE)
+            || (self.return_count >= MAX_RETURN_COUNT && self.levels.1 - self.levels.0 >= MAX_RETURN_RISE * step)
     }
 }
 
@@ -67,8 +79,9 @@ mod tests {
     fn is_excluded_after(samples: impl IntoIterator<Item = (i64, i64)>) -> bool {
         let mut returns = Returns::default();
         samples.into_iter().any(|(level, peer_level)| {
-            returns.handle_message(LevelSample { level, peer_level, is_clamped: false }, Some(level), MAX_GAP);
-            returns.has_reached_limit()
+            let sample = LevelSample { level, peer_level, is_clamped: false };
+            returns.handle_message(Time::default() + MAX_WAIT, sample, Some(level), MAX_GAP);
+            returns.has_reached_limit(MAX_STEP)
         })
     }
 
@@ -82,9 +95,15 @@ mod tests {
     }
 
     #[test]
-    fn restarted_peer_that_rises_below_its_remembered_level_is_not_excluded() {
-        let rises = (0..100).map(|index| (50 + 2 * index, 2 * index));
-        assert!(!is_excluded_after([(50, 1000)].into_iter().chain(rises)));
+    fn peer_just_above_the_node_is_excluded_after_many_returns_and_a_long_rise() {
+        let list_samples = |count: i64, rise: i64| (0..count).map(move |index| (rise * index, rise * index + 25));
+        assert!(is_excluded_after(list_samples(40, 300)));
+        assert!(!is_excluded_after(list_samples(31, 3000)) && !is_excluded_after(list_samples(900, 10)));
+    }
+
+    #[test]
+    fn peer_that_returns_from_below_is_excluded_unless_it_rises() {
+        assert!(!is_excluded_after((0..100).map(|index| (50 + 2 * index, 2 * index))));
         assert!(is_excluded_after((0..100).map(|index| (50 + 2 * index, 0))));
     }
 }

@@ -1,7 +1,6 @@
 //! The backoff of links whose lifts fail. Without it, a walk would claim the same loop again at the speed of its links.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use sinbrook_ledger::{LinkId, Time};
@@ -24,8 +23,10 @@ pub(super) struct Failures {
 pub(super) struct Backoff {
     failures: BTreeMap<LinkId, Failures>,
     retries: BTreeSet<(Time, LinkId)>,
-    /// When each excluded link returns to the plan, and the latest time to which steady trade can defer that.
-    exclusions: BTreeMap<(Time, LinkId), Time>,
+    /// When each excluded link returns to the plan.
+    exclusions: BTreeSet<(Time, LinkId)>,
+    /// How often the time of each link's next exclusion has doubled.
+    doubling_counts: BTreeMap<LinkId, u32>,
 }
 
 impl Backoff {
@@ -38,7 +39,7 @@ impl Backoff {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.retries.first().into_iter().chain(self.exclusions.keys().next()).map(|&(time, _)| time).min()
+        self.retries.first().into_iter().chain(self.exclusions.first()).map(|&(time, _)| time).min()
     }
 }
 
@@ -51,22 +52,25 @@ impl Search {
         self.release_route(context, claim_id, None);
     }
 
-    /// Takes `link` out of the plan for [`MAX_WAIT`], so that the loops through its faulty peer are planned anew.
+    /// Takes `link` out of the plan, so that the loops through its faulty peer are planned anew.
     pub fn exclude_link(&mut self, context: &mut Context, link: LinkId) {
-        self.interrupt_epoch(context, link, MAX_WAIT..=BATCH_PERIOD);
-    }
-
-    /// Ends the epoch of `link`, which resets its plan at both ends, and starts the next one after the least of
-    /// `durations`, or in steady trade after the longest.
-    pub(super) fn interrupt_epoch(&mut self, context: &mut Context, link: LinkId, durations: RangeInclusive<Duration>) {
         if !self.is_link_excluded(link) {
-            self.backoff.exclusions.insert((context.now + *durations.start(), link), context.now + *durations.end());
+            let count = self.backoff.doubling_counts.entry(link).or_default();
+            self.backoff.exclusions.insert((context.now + EXCLUSION_TIME * (1 << *count), link));
+            *count = (*count + 1).min(MAX_EXCLUSION_DOUBLING_COUNT);
             context.outputs.push_back(DiscoveryOutput::RefreshEpoch(link));
         }
     }
 
     pub fn is_link_excluded(&self, link: LinkId) -> bool {
-        self.backoff.exclusions.keys().any(|&(_, excluded_link)| excluded_link == link)
+        self.backoff.exclusions.iter().any(|&(_, excluded_link)| excluded_link == link)
+    }
+
+    /// Takes a lift that has committed on `link`, which is thus no dead end and no longer fails.
+    pub(super) fn handle_commit(&mut self, context: &Context, link: LinkId) {
+        self.backoff.doubling_counts.entry(link).and_modify(|count| *count = count.saturating_sub(1));
+        self.dead_ends.remove_link(link);
+        self.resume_link(context, link);
     }
 
     /// Keeps walks off `link` for as long as its lifts have been failing. Two failures far apart may be unrelated, so
@@ -95,17 +99,8 @@ impl Search {
 
     /// Returns to the plan and to the walks the links whose wait is over.
     pub(super) fn expire_backoff(&mut self, context: &mut Context) {
-        let exclusions = &mut self.backoff.exclusions;
-        for ((_, link), max_end) in
-            Vec::from_iter(exclusions.extract_if(..=(context.now, LinkId(u32::MAX)), |_, _| true))
-        {
-            // The last batch of steady trade has few loops, and would lose many of them if it were planned with this link.
-            match max_end.min(context.steady_trade_end + ABSENCE_WAIT) {
-                end if context.now < end => {
-                    _ = exclusions.insert((end.min(context.now + MIN_BATCH_PERIOD), link), max_end)
-                }
-                _ => context.outputs.push_back(DiscoveryOutput::RefreshEpoch(link)),
-            }
+        for (_, link) in self.backoff.exclusions.extract_if(..=(context.now, LinkId(u32::MAX)), |_| true) {
+            context.outputs.push_back(DiscoveryOutput::RefreshEpoch(link));
         }
         for (_, link) in self.backoff.retries.extract_if(..=(context.now, LinkId(u32::MAX)), |_| true) {
             self.links.update_state(&context.planner, link, |state| state.is_suspended = false);

@@ -1,12 +1,66 @@
 //! Dead ends: a node that no walk can leave closes its payables, so plan without a cycle falls silent.
+//!
+//! An honest dead end lasts only while excess moves or small amounts wait. One that outlasts both has a firm behind it that
+//! takes part in the plan but not in walks, so its link leaves the plan. Later lifts repair the exclusion of an honest link.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::RngExt;
 use sinbrook_ledger::{LinkId, Time};
 
 use super::Search;
 use crate::config::*;
 use crate::{Context, DiscoveryMessage, RouteId};
 
+/// The links with a pending amount that have had a backtrack since their last commit, and when the node checks them.
+#[derive(Debug, Default)]
+pub(super) struct DeadEnds {
+    deadlines: BTreeMap<LinkId, Time>,
+    timers: BTreeSet<(Time, LinkId)>,
+}
+
+impl DeadEnds {
+    /// Sets a deadline for `link` unless it has one. It is random, so that the links of one path do not all leave the plan.
+    fn add_link(&mut self, context: &mut Context, link: LinkId) {
+        self.deadlines.entry(link).or_insert_with(|| {
+            let timeout = DEAD_END_TIMEOUT.mul_f64(context.random.random_range(1.0..2.0));
+            let deadline = context.now.max(get_honest_end(context)) + timeout;
+            self.timers.insert((deadline, link));
+            deadline
+        });
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        if let Some(deadline) = self.deadlines.remove(&link) {
+            self.timers.remove(&(deadline, link));
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.timers.first().map(|&(deadline, _)| deadline)
+    }
+}
+
+/// Returns the time until which honest dead ends are normal.
+fn get_honest_end(context: &Context) -> Time {
+    context.hold.network_end.max(context.planner.get_negligible_end()).max(context.risen_at)
+}
+
 impl Search {
+    /// Excludes each link that is still a dead end at its deadline.
+    pub(super) fn expire_dead_ends(&mut self, context: &mut Context) {
+        while let Some(&(_, link)) = self.dead_ends.timers.first().filter(|(deadline, _)| *deadline <= context.now) {
+            self.dead_ends.remove_link(link);
+            if !self.links.get_state(link).is_dead_end() {
+                continue;
+            }
+            match context.now < get_honest_end(context) + DEAD_END_TIMEOUT {
+                true => self.dead_ends.add_link(context, link),
+                false => self.exclude_link(context, link),
+            }
+        }
+    }
+
     /// Closes `link` until the next report, and returns a walk to `visit_id` if the creditor has that visit.
     pub(super) fn send_backtrack(&mut self, context: &mut Context, link: LinkId, visit_id: RouteId) {
         self.links.update_state(&context.planner, link, |state| state.is_payable_closed = true);
@@ -17,6 +71,10 @@ impl Search {
         // Each node closes a receivable only before it closes a payable, so the links of a loop cannot close each other.
         if self.links.find_closed_payable().is_none() {
             self.links.update_state(&context.planner, link, |state| state.is_receivable_closed = true);
+        }
+        // A plan that has never made the node rise has no alternative, and may be a loop that is too long for a lift.
+        if context.planner.get_pending_amount(link).0 > 0 && context.planner.get_level() > 0 {
+            self.dead_ends.add_link(context, link);
         }
         self.resume_walk(context, link, visit_id);
     }
@@ -38,7 +96,7 @@ impl Search {
     pub(super) fn get_dead_end_time(&self, context: &Context) -> Option<Time> {
         Some(
             (self.dead_end_since? + context.congestion.get_hop_time() * REPORT_INTERVAL_HOPS)
-                .max(context.get_lift_time()),
+                .max(context.get_search_time()),
         )
     }
 }

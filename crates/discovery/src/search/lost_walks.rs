@@ -1,7 +1,7 @@
 //! Lost walks: the detection of debtors that drop or release all probes.
 //!
-//! A visit also expires if its walk is slow. Honest walks expire in large numbers only while they wait for a plan to
-//! converge, so those do not count. The other slow ones are rare, and their debtor has answered them with a report.
+//! A visit also expires if its walk is slow. Honest walks expire in large numbers only while they wait for the reach
+//! to settle, so those do not count. The other slow ones are rare, and their debtor has answered them with a report.
 
 use std::time::Duration;
 
@@ -71,10 +71,10 @@ impl Search {
         }
     }
 
-    /// Notes a long wait for convergence, and a pause of this node, after which answers may still be unread.
+    /// Notes a long wait for the reach, and a pause of this node, after which answers may still be unread.
     pub(super) fn update_delay_end(&mut self, context: &Context) {
-        if context.gate.get_closed_duration() > MAX_WALK_DELAY {
-            self.delay_end = self.delay_end.max(context.gate.get_opening_time());
+        if context.get_search_time() - context.now > MAX_WALK_DELAY / 3 {
+            self.delay_end = self.delay_end.max(context.get_search_time());
         }
         if self.expiries.first().is_some_and(|&(expires_at, _)| context.now - expires_at > MAX_WALK_DELAY) {
             self.delay_end = self.delay_end.max(context.now);
@@ -95,8 +95,8 @@ impl Search {
             state.since_answer.add_walk(forwarded_at);
             state.since_plan_change.add_walk(forwarded_at);
         });
-        // A walk can wait this long for convergence at any node.
-        let (state, min_age) = (self.links.get_state(link), MAX_PLANNING_TIME + MAX_REPORT_INTERVAL);
+        // A walk can wait this long for the reach at any node.
+        let (state, min_age) = (self.links.get_state(link), MAX_REACH_WAIT + MAX_REPORT_INTERVAL);
         if state.since_answer.has_reached_limit(context.now, MAX_UNANSWERED_WALK_COUNT, min_age)
             || state.since_plan_change.has_reached_limit(context.now, MAX_LOST_WALK_COUNT, min_age)
         {
@@ -110,7 +110,7 @@ mod tests {
     use sinbrook_ledger::{Amount, Debts};
 
     use super::*;
-    use crate::{Discovery, DiscoveryMessage, DiscoveryOutput, Magnitude, PlanMessage, Probe, Renewal, Report};
+    use crate::{Discovery, DiscoveryMessage, DiscoveryOutput, Magnitude, PlanMessage, Probe, Report};
 
     const CREDITOR: LinkId = LinkId(0);
     const DEBTOR: LinkId = LinkId(1);
@@ -131,7 +131,7 @@ mod tests {
                 Self { discovery: Discovery::new(1, 1), now: Time::default() + 3600 * SECOND, is_debtor_reporting };
             node.discovery.set_link_count(2, 0);
             for (link, payable, receivable) in [(CREDITOR, DEBT, Amount::ZERO), (DEBTOR, Amount::ZERO, DEBT)] {
-                let debts = Debts { payable, receivable, available_credit: DEBT };
+                let debts = Debts { payable, receivable, ..Debts::default() };
                 node.discovery.handle_link_up(node.now, link, debts, Duration::from_millis(20));
             }
             node.receive_message(DEBTOR, DiscoveryMessage::Plan(PlanMessage { push: DEBT, ..PlanMessage::default() }));
@@ -175,7 +175,7 @@ mod tests {
     }
 
     #[test]
-    fn debtor_without_answers_is_excluded_after_the_longest_planning_time() {
+    fn debtor_without_answers_is_excluded_after_the_longest_wait_of_a_walk() {
         let mut node = Intermediary::new(false);
         node.receive_probes(3);
         node.run_for(30 * SECOND);
@@ -187,7 +187,7 @@ mod tests {
     }
 
     #[test]
-    fn debtor_that_answers_within_the_longest_planning_time_is_not_excluded() {
+    fn debtor_that_answers_within_the_longest_wait_of_a_walk_is_not_excluded() {
         let mut node = Intermediary::new(false);
         node.receive_probes(3);
         node.run_for(30 * SECOND);
@@ -208,18 +208,6 @@ mod tests {
             node.run_for(100 * SECOND);
             assert_eq!(node.is_debtor_excluded(), is_exclusion_expected, "probe_count {probe_count}");
         }
-    }
-
-    #[test]
-    fn walks_during_long_planning_are_not_lost() {
-        let mut node = Intermediary::new(true);
-        for number in 1..=60 {
-            let renewal = Some(Renewal { number: 100 * number, planning_ms: 50_000, ..Renewal::default() });
-            node.receive_message(DEBTOR, DiscoveryMessage::Plan(PlanMessage { renewal, ..PlanMessage::default() }));
-            node.receive_probes(1);
-        }
-        node.run_for(100 * SECOND);
-        assert!(!node.is_debtor_excluded());
     }
 
     #[test]

@@ -1,0 +1,89 @@
+//! Links that come up or go down. Either way the link has no plan afterwards, and no node waits for it.
+
+use sinbrook_ledger::{Amount, LinkId, Time};
+
+use super::Planner;
+use super::edge::Edge;
+use super::prune::Pruning;
+use crate::config::*;
+
+impl Planner {
+    pub fn set_link_count(&mut self, link_count: usize, excluded_count: usize) {
+        self.excluded_count = excluded_count;
+        self.edges.resize(link_count.max(self.edges.len()), None);
+    }
+
+    pub fn get_link_count(&self) -> usize {
+        self.edges.len()
+    }
+
+    /// Returns the links that are up.
+    pub fn iter_links(&self) -> impl Iterator<Item = LinkId> {
+        (0..self.edges.len() as u32).map(LinkId).filter(|&link| self.is_up(link))
+    }
+
+    pub fn is_up(&self, link: LinkId) -> bool {
+        self.get_edge(link).is_some()
+    }
+
+    /// Returns whether each link is up that the owner has not excluded.
+    pub fn has_all_links(&self) -> bool {
+        self.up_count + self.excluded_count >= self.edges.len()
+    }
+
+    /// Returns whether the node has had no link up until just before `now`.
+    pub fn is_starting(&self, now: Time) -> bool {
+        now < self.started_at + START_DURATION
+    }
+
+    /// Starts an epoch of `link`, and returns the level that the node must send to the peer.
+    pub fn add_link(&mut self, now: Time, link: LinkId) -> i64 {
+        if self.up_count == 0 {
+            (self.started_at, self.implied_levels) = (now, Vec::new());
+        }
+        self.up_count += 1;
+        self.edges[link.get_index()].insert(Edge::default()).levels.sent_level = self.level;
+        if self.is_starting(now) && (self.pruning == Pruning::Pending || self.joining_end.is_some()) {
+            self.joining_end = Some(now + LINK_UP_DELAY);
+        }
+        self.level
+    }
+
+    /// Takes the `level` that the peer had when `link` came up. It may be arbitrary.
+    pub fn handle_initial_level(&mut self, now: Time, link: LinkId, level: i64) {
+        let level = level.clamp(0, self.get_max_level(now));
+        let Some(edge) = self.get_edge(link).filter(|edge| edge.levels.peer_level == 0 && level > 0) else { return };
+        let implied_level = level - EDGE_GAIN * (edge.debts.payable - edge.debts.receivable).0.signum();
+        if self.is_starting(now) {
+            self.implied_levels.push(implied_level);
+            if implied_level > self.level + MIN_ADOPTED_GAP {
+                (self.joining_end, self.is_behind) = (Some(now + LINK_UP_DELAY), true);
+            }
+        }
+        self.update_edge(link, |edge| edge.levels.peer_level = level);
+    }
+
+    /// Ends the wait for further links if that is due. A node that is behind rises to the median level that its neighbours
+    /// imply, so that their debts do not all land on it, and a minority of false levels has no effect.
+    pub(super) fn finish_joining(&mut self, now: Time) {
+        if self.joining_end.take_if(|time| *time <= now).is_some() && std::mem::take(&mut self.is_behind) {
+            self.implied_levels.sort_unstable();
+            self.raise_level(self.implied_levels.get(self.implied_levels.len().saturating_sub(1) / 2).map_or(0, |&level| level));
+        }
+    }
+
+    /// Ends the epoch of `link`.
+    pub fn remove_link(&mut self, link: LinkId) {
+        // The node's pruning can depend on `peer_pruned`, whose withdrawal it would no longer see.
+        if self.get_edge(link).is_some_and(|edge| edge.peer_pruned > Amount::ZERO) {
+            self.withdraw_pruning();
+        }
+        self.update_edge(link, |edge| *edge = Edge::default());
+        self.edges[link.get_index()] = None;
+        self.deferred_links.remove(&link);
+        self.up_count -= 1;
+        if self.pruning == Pruning::Active {
+            self.pruning = Pruning::Frozen;
+        }
+    }
+}
