@@ -20,10 +20,6 @@ impl Engine {
             if self.find_peer_link(peer_key).is_none() && peer_key != self.signer.get_public_key() {
                 self.node.add_trustline(peer_key, given_address);
             }
-            if let Some((link, duration)) = self.find_peer_link(peer_key).zip(self.peers.find_outage_duration(peer_key))
-            {
-                self.node.set_outage_duration(self.clock.read_time(), link, duration);
-            }
         }
     }
 

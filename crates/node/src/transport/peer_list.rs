@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{PublicKey, Time};
@@ -19,8 +18,6 @@ use crate::files::{FileError, attach_path, build_private_options, write_private_
 
 /// The file is rewritten when it has more lines than this for each peer.
 const MAX_LINES_PER_PEER: usize = 16;
-/// After a crash, the node counts as running until its next start if that is this soon after the last change of the file.
-const MAX_CRASH_INTERVAL: Duration = Duration::from_secs(120);
 
 /// What a node keeps about one peer across restarts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,9 +31,6 @@ pub struct PeerRecord {
     pub former_addresses: Vec<String>,
     /// The start of the current outage.
     pub disconnected_at: Option<Time>,
-    /// The part of that outage in which this node was stopped.
-    #[serde(default, skip_serializing_if = "Duration::is_zero")]
-    pub stopped_duration: Duration,
 }
 
 /// The file and its content.
@@ -45,9 +39,6 @@ pub struct PeerList {
     records: BTreeMap<PublicKey, PeerRecord>,
     /// `None` if the last line may be incomplete, so that the next change must rewrite the file.
     line_count: Option<usize>,
-    /// The last change of the file before this run, at which the node was running. [`Self::start_run`] moves it to the end
-    /// of a stop that `stopped_duration` covers.
-    earlier_change_time: Option<Time>,
 }
 
 impl PeerList {
@@ -58,29 +49,7 @@ impl PeerList {
         let mut records = BTreeMap::new();
         records.extend(text.lines().filter_map(parse_line));
         let line_count = (text.is_empty() || text.ends_with('\n')).then(|| text.lines().count());
-        let modified = fs::metadata(data_directory.join(PEER_LIST_FILE_NAME)).and_then(|metadata| metadata.modified());
-        let earlier_change_time =
-            modified.ok().and_then(|time| Some(Time::default() + time.duration_since(std::time::UNIX_EPOCH).ok()?));
-        Self { data_directory: data_directory.into(), records, line_count, earlier_change_time }
-    }
-
-    /// Takes the node's start at `now`. The next change of the file stores for how long it was stopped.
-    pub fn start_run(&mut self, now: Time) {
-        let Some(change_time) = self.earlier_change_time else { return };
-        let has_crashed = self.records.values().any(|record| record.disconnected_at.is_none());
-        if !has_crashed || now - change_time > MAX_CRASH_INTERVAL {
-            for record in self.records.values_mut().filter(|record| record.disconnected_at.is_some()) {
-                record.stopped_duration = record.stopped_duration.saturating_add(now - change_time);
-                self.line_count = None;
-            }
-            self.earlier_change_time = Some(now.max(change_time));
-        }
-    }
-
-    /// Returns for how long earlier runs have seen the outage of `peer_key`.
-    pub fn find_outage_duration(&self, peer_key: PublicKey) -> Option<Duration> {
-        let record = self.records.get(&peer_key)?;
-        Some((self.earlier_change_time? - record.disconnected_at?).saturating_sub(record.stopped_duration))
+        Self { data_directory: data_directory.into(), records, line_count }
     }
 
     /// Returns the record of each peer.
@@ -140,32 +109,6 @@ fn parse_line(line: &str) -> Option<(PublicKey, PeerRecord)> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn outage_counts_only_the_time_in_which_the_node_may_have_been_running() {
-        let directory = tempfile::tempdir().unwrap();
-        let [absent, other] = [[1; 32], [2; 32]].map(PublicKey);
-        // Returns the seconds of the outage that a run finds at its start. Without `stopped_at`, the run crashes.
-        let run_node = |started_at: u64, stopped_at: Option<u64>| {
-            let to_time = |seconds| Time::default() + Duration::from_secs(seconds);
-            let mut list = PeerList::load(directory.path());
-            list.start_run(to_time(started_at));
-            let duration = list.find_outage_duration(absent);
-            list.update_record(absent, |record| _ = record.disconnected_at.get_or_insert(to_time(started_at)));
-            list.update_record(other, |record| record.disconnected_at = Some(to_time(started_at)));
-            list.update_record(other, |record| record.disconnected_at = stopped_at.map(to_time));
-            let file = fs::File::options().append(true).open(directory.path().join(PEER_LIST_FILE_NAME)).unwrap();
-            file.set_modified(std::time::UNIX_EPOCH + Duration::from_secs(stopped_at.unwrap_or(started_at))).unwrap();
-            duration.map(|duration| duration.as_secs())
-        };
-        fs::write(directory.path().join(PEER_LIST_FILE_NAME), "").unwrap();
-        assert_eq!(run_node(1_000, Some(1_001)), None);
-        assert_eq!(run_node(50_000, Some(50_003)), Some(1));
-        assert_eq!(run_node(50_010, None), Some(4), "bug 536");
-        assert_eq!(run_node(50_070, None), Some(4));
-        assert_eq!(run_node(90_000, None), Some(64));
-        assert_eq!(run_node(90_001, None), Some(64));
-    }
 
     #[test]
     fn reads_format_1_skips_a_torn_line_and_stays_bounded() {

@@ -58,7 +58,6 @@ impl PeerTable {
             is_relay: config.relay,
         };
         let mut list = PeerList::load(data_directory);
-        list.start_run(read_wall_clock());
         let table = Self {
             own_key,
             peers: Mutex::new(Peers { list, states: BTreeMap::new(), moved_relays: Vec::new() }),
@@ -92,11 +91,6 @@ impl PeerTable {
             cause: Some(cause),
             message: Some(cause.to_string()),
         }
-    }
-
-    /// Returns for how long earlier runs have seen the outage of `peer_key`. The time between them does not count.
-    pub(crate) fn find_outage_duration(&self, peer_key: PublicKey) -> Option<Duration> {
-        self.lock_peers().list.find_outage_duration(peer_key)
     }
 
     /// Returns the relay that carries the trustline with `peer_key`, if neither end has another one.
@@ -207,9 +201,7 @@ impl PeerTable {
     pub(crate) fn set_connected(&self, peer_key: PublicKey, relay_address: Option<String>) {
         let now = read_wall_clock();
         let state = PeerState::Connected { since: now, active_at: now, relay_address };
-        self.update_peer(peer_key, Some(state), |record| {
-            (record.disconnected_at, record.stopped_duration) = (None, Duration::ZERO);
-        });
+        self.update_peer(peer_key, Some(state), |record| record.disconnected_at = None);
     }
 
     /// Records that the connection to `peer_key` has had input after `time`.

@@ -35,7 +35,6 @@ impl Node {
         } else if is_blocked {
             self.drain_blocked_link(now, link);
         }
-        self.update_awaited_link(link);
     }
 
     pub(super) fn drain_blocked_link(&mut self, now: Time, link: LinkId) {

@@ -36,8 +36,6 @@ impl Node {
     /// Stops clearing, and waits up to 10 s for the recent lifts to finish. An [`Output::Barrier`](super::Output) with
     /// `request` follows the last frames and writes, after which the driver exits.
     pub fn start_shutdown(&mut self, now: Time, request: RequestId) {
-        self.discovery.announce_shutdown();
-        self.drain_discovery(now);
         self.set_clearing(now, false);
         self.shutdown_request = Some(request);
         self.lifts.start_drain(now);

@@ -32,6 +32,9 @@ fn invoice_that_closes_a_loop_waits_for_a_batch() {
     for creditor in 0..3 {
         simulation.open_trustline([creditor, (creditor + 1) % 3], [LIMIT; 2]);
         simulation.run_until_idle(HOUR);
+    }
+    for creditor in 0..3 {
+        simulation.run_for(SECOND / 4);
         simulation.submit(simulation.get_time(), creditor, (creditor + 1) % 3, build_invoice("1", DEBT));
     }
     run_through_states(
@@ -43,7 +46,7 @@ fn invoice_that_closes_a_loop_waits_for_a_batch() {
 }
 
 #[test]
-fn loop_waits_for_a_link_with_debt_that_has_just_failed() {
+fn loop_has_no_cycle_while_one_of_its_links_is_down() {
     let mut simulation = Simulation::new(3, Options::default());
     add_loop(&mut simulation, &[0, 1, 2]);
     simulation.run_until_idle(HOUR);
@@ -55,7 +58,7 @@ fn loop_waits_for_a_link_with_debt_that_has_just_failed() {
     simulation.start_fault(FaultKind::Crash(2, CrashKind::Kill), 20 * SECOND);
     run_through_states(&mut simulation, 0, 2, &[ClearingState::PeerOffline]);
     simulation.set_interceptor(2, None);
-    run_through_states(&mut simulation, 0, 1, &[ClearingState::WaitingForLink, ClearingState::NoDebt]);
+    run_through_states(&mut simulation, 0, 1, &[ClearingState::NoCycle, ClearingState::NoDebt]);
 }
 
 #[test]

@@ -1,15 +1,17 @@
 //! Networks that are given as a list of debts, and their score.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use rayon::prelude::*;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::wire::{Frame, Message};
+use sinbrook_protocol::ledger::DocumentBody;
+use sinbrook_testnet::optimum::{Debt, compute_max_circulation};
 use sinbrook_testnet::report::compute_percent;
-use sinbrook_testnet::simulator::{Direction, FaultKind, Options, Simulation, build_invoice};
+use sinbrook_testnet::simulator::{Options, Simulation, build_invoice};
 
-use crate::invariants::{REST_TIMEOUT, compute_optimum};
+use crate::invariants::{REST_TIMEOUT, compute_optimum, has_resolved_all};
 use crate::support::{DEBT, SAVED, SimulationExt};
 
 /// A debtor and its creditor.
@@ -41,36 +43,6 @@ pub fn open_trustlines(simulation: &mut Simulation, edges: &[Edge]) {
     assert!(simulation.run_until_idle(REST_TIMEOUT));
 }
 
-/// Makes `firm` offer only `version` of loop detection, and see the same offer of each peer.
-pub fn set_discovery_version(simulation: &mut Simulation, firm: u32, version: u16) {
-    set_discovery_version_with(simulation, firm, version, |_, _| {});
-}
-
-/// Does the same, and applies `change` to each message of `firm`.
-pub fn set_discovery_version_with(
-    simulation: &mut Simulation,
-    firm: u32,
-    version: u16,
-    change: fn(Direction, &mut Message),
-) {
-    let intercept = move |_, direction, _, frame: &mut Frame| {
-        for message in &mut frame.messages {
-            change(direction, message);
-            match message {
-                Message::Hello(versions) => versions.discovery = version..=version,
-                Message::Discovery(message) => {
-                    assert!(message.get_min_version() <= version, "{direction:?} {message:?}")
-                }
-                _ => {}
-            }
-        }
-    };
-    simulation.set_interceptor(firm, Some(Box::new(intercept)));
-    for peer in simulation.get_peers(firm) {
-        simulation.start_fault(FaultKind::ResetConnection(firm, peer), Duration::ZERO);
-    }
-}
-
 /// Saves an invoice of `amount` on `edge`.
 pub fn post_invoice(simulation: &mut Simulation, (debtor, creditor): Edge, amount: Amount) {
     let invoice = build_invoice(simulation.get_submissions(creditor).len(), amount);
@@ -90,6 +62,26 @@ pub fn measure_score(simulation: &mut Simulation) -> f64 {
     compute_percent(debt_before - simulation.get_total_debt(), optimum)
 }
 
+/// Runs for [`REST_TIMEOUT`], and returns the cancelled percentage of the optimum of all invoices, as if no lift had preceded any.
+pub fn measure_hindsight(simulation: &mut Simulation) -> f64 {
+    simulation.run_for(REST_TIMEOUT);
+    assert!(has_resolved_all(simulation));
+    let mut sums: BTreeMap<Edge, Amount> = BTreeMap::new();
+    for creditor in 0..simulation.get_firm_count() {
+        for submission in simulation.get_submissions(creditor).iter().filter(|submission| submission.reply == SAVED) {
+            if let DocumentBody::Invoice { amount, .. } = submission.document.body {
+                *sums.entry((submission.peer, creditor)).or_default() += amount;
+                *sums.entry((creditor, submission.peer)).or_default() -= amount;
+            }
+        }
+    }
+    let to_debt = |((debtor, creditor), amount)| Debt { debtor: debtor as usize, creditor: creditor as usize, amount };
+    let debts = Vec::from_iter(sums.into_iter().filter(|&(_, amount)| amount > Amount::ZERO).map(to_debt));
+    let optimum = compute_max_circulation(simulation.get_firm_count() as usize, &debts);
+    assert!(optimum > Amount::ZERO, "no debt is clearable");
+    compute_percent(debts.iter().map(|debt| debt.amount).sum::<Amount>() - simulation.get_total_debt(), optimum)
+}
+
 /// Asserts that `measure` returns a score of at least 90% for each of `cases` and each of `seed_count` seeds.
 #[track_caller]
 pub fn assert_scores<Case: Copy + Send + Sync + std::fmt::Debug>(
@@ -97,12 +89,23 @@ pub fn assert_scores<Case: Copy + Send + Sync + std::fmt::Debug>(
     seed_count: u64,
     measure: impl Fn(Case, u64) -> f64 + Sync,
 ) {
+    assert_min_scores(90.0, cases, seed_count, measure);
+}
+
+/// Does the same for `min_percent`.
+#[track_caller]
+pub fn assert_min_scores<Case: Copy + Send + Sync + std::fmt::Debug>(
+    min_percent: f64,
+    cases: &[Case],
+    seed_count: u64,
+    measure: impl Fn(Case, u64) -> f64 + Sync,
+) {
     let runs = Vec::from_iter(cases.iter().flat_map(|&case| (0..seed_count).map(move |seed| (case, seed))));
     let scores = runs.par_iter().map(|&(case, seed)| (case, seed, measure(case, seed).floor()));
-    let misses: Vec<_> = scores.filter(|&(_, _, percent)| percent < 90.0).collect();
+    let misses: Vec<_> = scores.filter(|&(_, _, percent)| percent < min_percent).collect();
     assert!(
         misses.is_empty(),
-        "{} of {} runs miss 90%, as (case, seed, percent): {misses:?}",
+        "{} of {} runs miss {min_percent}%, as (case, seed, percent): {misses:?}",
         misses.len(),
         runs.len()
     );

@@ -9,10 +9,8 @@ use std::time::Duration;
 use rand::rngs::Xoshiro256PlusPlus as Random;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
-use sinbrook_protocol::discovery::{
-    BatchKind, DiscoveryMessage, Flush, Hint, Magnitude, Notice, PlanSize, Renewal, RouteId, Vote,
-};
-use sinbrook_protocol::{Amount, Time};
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::discovery::{DiscoveryMessage, Hint, Magnitude, PlanSize, RouteId};
 use sinbrook_testnet::generate::{GenerateOptions, Shape, generate_workload};
 use sinbrook_testnet::report::compute_percent;
 use sinbrook_testnet::simulator::{Direction, Fault, FaultKind, Options, Simulation, build_invoice, load_workload};
@@ -20,9 +18,9 @@ use sinbrook_testnet::workload::compute_total_debt;
 
 use crate::campaign::read_variable;
 use crate::debt_graph::assert_scores;
-use crate::dishonest_discovery::{draw_boundary_value, rewrite_messages_in_direction};
+use crate::dishonest_discovery::{draw_boundary_value, rewrite_messages, rewrite_messages_in_direction};
 use crate::invariants::REST_TIMEOUT;
-use crate::steady_trade::{build_heartbeat, inject_message};
+use crate::steady_trade::{build_steady_batch, inject_message};
 use crate::support::SECOND;
 use crate::workloads::build_options;
 
@@ -34,29 +32,12 @@ pub type Forgery = fn(&mut DiscoveryMessage, &mut Random) -> bool;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Scenario {
     Backlog,
-    /// The attackers also hold the lease by false heartbeats.
-    BacklogUnderLease,
+    /// The attackers also flood false batches.
+    BacklogWithBatches,
     /// The attackers also keep resetting their connections.
     Reconnections,
-    /// Ten minutes of invoices. The attackers also invent every kind of message that schedules batches.
+    /// Ten minutes of invoices. The attackers also flood false batches.
     Trade,
-}
-
-impl Scenario {
-    /// Returns the messages that each attacker invents in each [`ATTACK_INTERVAL`], before their forgery.
-    fn list_invented_messages(self) -> Vec<DiscoveryMessage> {
-        match self {
-            Self::Backlog | Self::Reconnections => Vec::new(),
-            Self::BacklogUnderLease => vec![build_heartbeat(u32::MAX)],
-            Self::Trade => vec![
-                build_heartbeat(u32::MAX),
-                DiscoveryMessage::Notice(Notice { hop_count: 0, is_near_limit: false }),
-                DiscoveryMessage::IdleCheck { hop_count: 0 },
-                DiscoveryMessage::Flush(Flush { min_payable: Magnitude::MAX, link_budget: 0 }),
-                DiscoveryMessage::Batch(BatchKind::Periodic),
-            ],
-        }
-    }
 }
 
 fn assert_attackers_do_not_stop_clearing(scenario: Scenario, forge: Forgery) {
@@ -120,10 +101,9 @@ pub fn measure_score_under_attack(
                 let (start, kind) = (simulation.get_time() + SECOND, FaultKind::ResetConnection(attacker, peer));
                 simulation.add_fault(Fault { start, duration: Duration::ZERO, kind });
             }
-            for mut message in scenario.list_invented_messages() {
-                if forge(&mut message, &mut random) {
-                    inject_message(simulation, attacker, message);
-                }
+            let mut message = build_steady_batch(random.random());
+            if matches!(scenario, Scenario::BacklogWithBatches | Scenario::Trade) && forge(&mut message, &mut random) {
+                inject_message(simulation, attacker, message);
             }
         }
         simulation.run_for(ATTACK_INTERVAL);
@@ -157,12 +137,7 @@ fn forge_many_fields(message: &mut DiscoveryMessage, random: &mut Random) -> boo
         DiscoveryMessage::Plan(plan) => {
             (plan.level, plan.request) = (random.random::<i64>() >> random.random_range(0..64), Some(i64::MAX));
             plan.age = random.random_range(0..10_000);
-            plan.renewal = Some(Renewal {
-                number: u64::MAX,
-                age: u16::MAX,
-                planning_ms: u32::MAX,
-                plan_size: PlanSize::default(),
-            });
+            plan.plan_size = Some(PlanSize::default());
         }
         DiscoveryMessage::Probe(probe) => {
             probe.bottlenecks.iter_mut().for_each(|bottleneck| bottleneck.1 = Magnitude(random.random_range(0..1000)));
@@ -178,12 +153,12 @@ fn forge_many_fields(message: &mut DiscoveryMessage, random: &mut Random) -> boo
 
 #[test]
 fn one_percent_of_attackers_do_not_stop_the_other_firms() {
-    assert_attackers_do_not_stop_clearing(Scenario::BacklogUnderLease, forge_many_fields);
+    assert_attackers_do_not_stop_clearing(Scenario::BacklogWithBatches, forge_many_fields);
 }
 
 #[test]
 fn one_percent_of_attackers_that_drop_claims_do_not_stop_the_other_firms() {
-    assert_attackers_do_not_stop_clearing(Scenario::BacklogUnderLease, |message, random| {
+    assert_attackers_do_not_stop_clearing(Scenario::BacklogWithBatches, |message, random| {
         forge_many_fields(message, random) && message.get_kind() != "claim"
     });
 }
@@ -209,24 +184,44 @@ fn assert_trade_clears(seeds: Range<u64>, direction: Direction, forge: Forgery) 
     assert!(misses.is_empty(), "(seed, percent): {misses:?}");
 }
 
-/// The attackers start a batch every 30 s, so few loops are left at the last invoice, and one wrong lift costs over 10%.
 #[test]
-#[should_panic(expected = "bug 516")]
 fn attacks_in_trade_that_leave_few_loops_do_not_stop_the_others() {
-    let forgeries: [(Direction, Forgery); 3] = [
-        (Direction::Outgoing, |message, _| message.get_kind() != "claim"),
-        (Direction::Incoming, |message, _| message.get_kind() != "probe"),
-        (Direction::Outgoing, |message, _| {
-            if let DiscoveryMessage::Claim(claim) = message {
-                claim.vote = Vote::Postpone;
-            }
-            true
-        }),
-    ];
-    for (direction, forge) in forgeries {
-        let percent = measure_honest_score(9, Scenario::Trade, direction, forge);
-        assert!(percent >= 90.0, "bug 516: {percent:.1}%");
-    }
+    assert_trade_clears(9..10, Direction::Outgoing, |message, _| message.get_kind() != "claim");
+    assert_trade_clears(9..10, Direction::Incoming, |message, _| message.get_kind() != "probe");
+    assert_trade_clears(9..10, Direction::Outgoing, |message, _| {
+        if let DiscoveryMessage::Claim(claim) = message {
+            claim.restore_count = claim.hop_count - claim.remaining_hop_count;
+        }
+        true
+    });
+}
+
+/// Asserts P5 in trade against attackers that replace each of their reports with the result of `answer`.
+#[track_caller]
+fn assert_false_dead_ends_are_excluded(answer: fn(DiscoveryMessage, &mut Random) -> Vec<DiscoveryMessage>) {
+    let pose_as_dead_end = |simulation: &mut Simulation, attacker: u32| {
+        let mut random = Random::seed_from_u64(attacker.into());
+        rewrite_messages(simulation, attacker, move |message| match message {
+            DiscoveryMessage::Report(_) => answer(message, &mut random),
+            _ => vec![message],
+        });
+    };
+    let first_seed = read_variable("ATTACK_TEST_SEED", 1);
+    assert_scores(&[first_seed, first_seed + 1], 1, |seed, _| {
+        measure_score_under_attack(seed, 300, Scenario::Trade, |_, _| true, pose_as_dead_end)
+    });
+}
+
+#[test]
+fn firms_that_answer_every_probe_with_a_backtrack_do_not_stop_the_others() {
+    assert_false_dead_ends_are_excluded(|_, _| vec![DiscoveryMessage::Backtrack(RouteId(0))]);
+}
+
+#[test]
+fn firms_that_reopen_their_false_dead_ends_now_and_then_do_not_stop_the_others() {
+    assert_false_dead_ends_are_excluded(|report, random| {
+        vec![if random.random_ratio(1, 8) { report } else { DiscoveryMessage::Backtrack(RouteId(0)) }]
+    });
 }
 
 #[test]
@@ -292,10 +287,9 @@ define_drop_tests! {
     dropped_claims_in_trade: Trade, "claim";
     dropped_probes: Backlog, "probe";
     dropped_probes_in_trade: Trade, "probe";
-    dropped_postponements: Trade, "postpone";
+    dropped_discards: Trade, "discard";
     dropped_reports: Backlog, "report";
     dropped_releases: Backlog, "release";
-    dropped_idle_checks: Trade, "idle_check";
     dropped_batches: Trade, "batch";
 }
 
@@ -326,14 +320,11 @@ define_forgery_tests! {
     forged_reach: Backlog, Plan(plan) => plan.reach = value as u128;
     forged_size_sketch: Backlog, Plan(plan) => plan.size_sketch = value as u128;
     forged_plan_tag: Backlog, Plan(plan) => plan.tag = value as u32;
-    forged_renewal_number: Backlog, Plan(plan) => plan.renewal.get_or_insert_default().number = value as u64;
-    forged_planning_time: Backlog, Plan(plan) => plan.renewal.get_or_insert_default().planning_ms = value as u32;
-    forged_plan_size: Backlog, Plan(plan) => plan.renewal.get_or_insert_default().plan_size.0.fill(Magnitude(value as u16));
-    forged_restored_plan: Reconnections, Restore(restore) => restore.unplanned = Amount(value);
-    forged_restored_pruning: Reconnections, Restore(restore) => restore.pruned = Amount(value);
-    forged_restored_level: Reconnections, Restore(restore) => restore.level = value;
-    forged_restored_peer_level: Reconnections, Restore(restore) => restore.peer_level = value;
-    forged_restored_size_sketch: Reconnections, Restore(restore) => restore.size_sketch = value as u128;
+    forged_full_flag: Trade, Plan(plan) => plan.is_full = value % 2 == 0;
+    forged_plan_size: Trade, Plan(plan) => plan.plan_size = Some(PlanSize([Magnitude(value as u16); _]));
+    forged_initial_level: Reconnections, Join(join) => join.level = value;
+    forged_initial_size_sketch: Reconnections, Join(join) => join.size_sketch = value as u128;
+    forged_period_age: Reconnections, Join(join) => join.period.get_or_insert_default().age_ms = value as u32;
     forged_claim_visit_id: Backlog, Claim(claim) => claim.visit_id.0 ^= value as u64;
     forged_claim_id: Backlog, Claim(claim) => claim.claim_id.0 ^= value as u64;
     forged_claim_amount: Backlog, Claim(claim) => claim.amount = Amount(value);
@@ -341,7 +332,8 @@ define_forgery_tests! {
     forged_claim_hop_count: Backlog, Claim(claim) => claim.hop_count = value as u16;
     longest_claim_hop_count: Backlog, Claim(claim) => claim.hop_count = 2047;
     forged_claim_remaining_hop_count: Backlog, Claim(claim) => claim.remaining_hop_count = value as u16;
-    forged_claim_vote: Trade, Claim(claim) => claim.vote = Vote::Postpone;
+    forged_restore_count: Trade, Claim(claim) => claim.restore_count = value as u16;
+    restore_count_of_zero: Trade, Claim(claim) => claim.restore_count = 0;
     forged_probe_walk_id: Backlog, Probe(probe) => probe.walk_id.0 ^= value as u64;
     forged_probe_depth: Backlog, Probe(probe) => probe.depth = value as u16;
     forged_probe_bottlenecks: Backlog, Probe(probe) => probe.bottlenecks = vec![(value as u16, Magnitude::MIN_POSITIVE)];
@@ -349,16 +341,13 @@ define_forgery_tests! {
     forged_report_capacity: Backlog, Report(report) => report.capacity = Magnitude(value as u16);
     report_capacity_of_zero: Backlog, Report(report) => report.capacity = Magnitude::ZERO;
     forged_report_hints: Backlog, Report(report) => report.hints.iter_mut().for_each(|hint| hint.distance = value as u8);
-    forged_heartbeat_age: Trade, Heartbeat(heartbeat) => heartbeat.age_ms = value as u32;
-    forged_heartbeat_duration: Trade, Heartbeat(heartbeat) => heartbeat.remaining_ms = value as u32;
-    short_heartbeat_duration: Trade, Heartbeat(heartbeat) => heartbeat.remaining_ms = value as u16 as u32;
-    forged_heartbeat_time: Trade, Heartbeat(heartbeat) => heartbeat.issued_at = Time(value);
-    forged_heartbeat_size_sketch: Trade, Heartbeat(heartbeat) => heartbeat.size_sketch = value as u128;
-    forged_notice: Trade, Notice(notice) => (notice.hop_count, notice.is_near_limit) = (value as u8, true);
-    forged_batch_kind: Trade, Batch(kind) => *kind = [BatchKind::Periodic, BatchKind::Final { remaining_ms: value as u32 }, BatchKind::Forced][value.rem_euclid(3) as usize];
-    only_final_batches: Trade, Batch(kind) => *kind = BatchKind::Final { remaining_ms: u32::MAX };
-    forged_idle_check: Trade, IdleCheck { hop_count } => *hop_count = value as u8;
-    forged_flush: Trade, Flush(flush) => (flush.min_payable, flush.link_budget) = (Magnitude(value as u16), u8::MAX);
-    forged_postponed_claim: Trade, Postpone(claim_id, _) => *claim_id = RouteId(value as u64);
-    forged_postponed_amount: Trade, Postpone(_, amount) => *amount = Amount(value);
+    forged_batch_id: Trade, Batch(batch) => batch.id = value as u32;
+    forged_batch_period: Trade, Batch(batch) => batch.period_ms = value as u32;
+    forged_batch_size_sketch: Trade, Batch(batch) => batch.size_sketch = value as u128;
+    only_full_batches: Trade, Batch(batch) => batch.is_full = true;
+    forged_median: Trade, Batch(batch) => batch.estimates.median = Some(Magnitude(value as u16));
+    highest_median: Trade, Batch(batch) => batch.estimates.median = Some(Magnitude::MAX);
+    highest_near_limit_share: Trade, Batch(batch) => batch.estimates.near_limit_percent = u8::MAX;
+    forged_discarded_claim: Trade, Discard(claim_id, _) => *claim_id = RouteId(value as u64);
+    forged_discarded_amount: Trade, Discard(_, amount) => *amount = Amount(value);
 }

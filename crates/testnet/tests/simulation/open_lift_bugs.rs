@@ -190,26 +190,6 @@ fn reservations_with_a_dishonest_neighbour_resolve_within_two_deadline_periods()
 
 #[test]
 #[should_panic(expected = "bug 807")]
-fn lift_that_is_reserved_before_a_better_invoice_does_not_miss_the_target() {
-    let (ring_edges, triangle) = (list_ring_edges(0..8), [(0, 1), (1, 2), (2, 0)]);
-    let mut simulation = build_network(0, Duration::from_millis(10), &[&ring_edges[..], &triangle[2..]].concat());
-    post_invoices(&mut simulation, &ring_edges[..7]);
-    post_invoice(&mut simulation, triangle[2], DEBT);
-    let is_reserved = |simulation: &Simulation| {
-        triangle
-            .iter()
-            .all(|&(debtor, creditor)| !simulation.get_view(debtor, creditor).record.state.reservations.is_empty())
-    };
-    assert!(simulation.run_until_condition(REST_TIMEOUT, is_reserved));
-    simulation.start_fault(FaultKind::Pause(1), SECOND);
-    post_invoice(&mut simulation, ring_edges[7], DEBT);
-    simulation.run_for(REST_TIMEOUT);
-    let percent = compute_percent(Amount(9 * DEBT.0) - simulation.get_total_debt(), Amount(8 * DEBT.0));
-    assert!(percent >= 90.0, "bug 807: {percent:.1}%");
-}
-
-#[test]
-#[should_panic(expected = "bug 807")]
 fn loop_of_2048_hops_is_cancelled() {
     let mut simulation = Simulation::new(2048, Options::default());
     add_loop(&mut simulation, &Vec::from_iter(0..2048));

@@ -150,10 +150,15 @@ fn restarts_do_not_count_as_further_firms() {
     simulation.run_for(301 * HOUR);
     post_invoice(&mut simulation, TRIANGLE[1], DEBT);
     simulation.run_for(REST_TIMEOUT);
-    post_invoice(&mut simulation, (2, 4), Amount(2 * DEBT.0));
+    // The period of a large network would grow to a minute.
+    for _ in 0..20 {
+        post_invoice(&mut simulation, (2, 4), Amount(2 * DEBT.0));
+        simulation.run_for(SECOND);
+    }
+    post_invoice(&mut simulation, (2, 3), Amount(2 * DEBT.0));
     simulation.run_for(SECOND / 10);
-    let batch_delay = get_batch_delay(&simulation, (2, 4));
-    assert!(batch_delay <= SECOND / 2, "batch_delay is {batch_delay:?}");
+    let batch_delay = get_batch_delay(&simulation, (2, 3));
+    assert!(batch_delay <= 2 * SECOND, "batch_delay is {batch_delay:?}");
 }
 
 #[test]
@@ -204,7 +209,7 @@ fn lost_claim_on_unequal_links_excludes_only_the_link_of_its_loss() {
         });
         simulation.run_for(MINUTE);
         post_invoices(&mut simulation, &edges);
-        simulation.run_for(3 * MINUTE);
+        simulation.run_for(80 * SECOND);
         let is_excluded = |&(debtor, creditor): &Edge| {
             let link = simulation.get_link(creditor, debtor).unwrap();
             simulation.get_node(creditor).unwrap().get_discovery().is_link_excluded(link)

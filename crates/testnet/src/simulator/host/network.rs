@@ -73,8 +73,6 @@ pub(in crate::simulator) struct Neighbour {
     is_connected: bool,
     /// The wall time from which a running node has had no connection, as in the real node's list of peers.
     disconnected_at: Option<Time>,
-    /// The wall time at which the last connection has started.
-    connected_at: Time,
     /// The frames of this connection that the neighbour's node did not send, and so must not see acknowledged.
     injected_count: u64,
     /// Only the `Redial` event of this time is current.
@@ -118,7 +116,6 @@ impl Host {
             connection: ConnectionId::default(),
             is_connected: false,
             disconnected_at: None,
-            connected_at: Time::default(),
             injected_count: 0,
             redial_time: START_TIME,
             last_arrival: START_TIME,
@@ -135,17 +132,10 @@ impl Host {
         let slots: HashMap<PublicKey, u32> = self.neighbours.iter().map(|neighbour| neighbour.key).zip(0..).collect();
         self.slots_by_link = peer_keys.iter().map(|key| slots[key]).collect();
         self.neighbours.iter_mut().for_each(|neighbour| neighbour.link = None);
-        let changes =
-            self.neighbours.iter().map(|neighbour| neighbour.disconnected_at.unwrap_or(neighbour.connected_at));
-        let last_change_time = changes.max().unwrap_or_default();
         for (link, slot) in (0..).zip(self.slots_by_link.clone()) {
             let (neighbour, wall_time) = (&mut self.neighbours[slot as usize], self.now.shift(self.wall_clock_offset));
             neighbour.link = Some(LinkId(link));
-            let earlier_outage = neighbour.disconnected_at.map(|start| last_change_time - start);
             neighbour.disconnected_at.get_or_insert(wall_time);
-            if let (Some(duration), Some((node, now))) = (earlier_outage, self.get_node()) {
-                node.set_outage_duration(now, LinkId(link), duration);
-            }
             let delay = self.draw_duration(FIRST_REDIAL_DELAY);
             self.schedule_redial(slot, self.now + delay);
         }
@@ -298,7 +288,7 @@ impl Host {
     fn start_connection(&mut self, slot: u32, connection: ConnectionId, instance: InstanceId) {
         let neighbour = &mut self.neighbours[slot as usize];
         (neighbour.connection, neighbour.is_connected, neighbour.injected_count) = (connection, true, 0);
-        (neighbour.connected_at, neighbour.disconnected_at) = (self.now.shift(self.wall_clock_offset), None);
+        neighbour.disconnected_at = None;
         if let (Some(link), Some((node, now))) = (neighbour.link, self.get_node()) {
             node.handle_connected(now, link, instance);
         }

@@ -275,13 +275,11 @@ fn burst_among_400_firms_of_an_open_seed_keeps_p5() {
 }
 
 #[test]
-#[should_panic(expected = "bug 545: silence")]
 fn network_that_plans_for_minutes_is_idle_after_ten_minutes() {
     History::new(17_001_001).run().expect("bug 545");
 }
 
 #[test]
-#[should_panic(expected = "bug 546")]
 fn burst_among_40_of_400_firms_keeps_p5() {
     History::new(18_001_320).run().expect("bug 546");
 }
