@@ -92,7 +92,7 @@ pub struct RunOptions {
     pub is_supervised: bool,
 }
 
-/// Runs the node in `data_directory` until SIGTERM or SIGINT, or until it cannot write its ledger.
+/// Runs the node in `data_directory` until SIGTERM, SIGINT or SIGHUP, or until it cannot write its ledger.
 pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<(), RunError> {
     if options.is_supervised {
         set_parent_process_death_signal(Some(Signal::KILL)).map_err(io::Error::from)?;
@@ -241,12 +241,23 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
 
 fn watch_stop_signals() -> io::Result<impl Future<Output = ()>> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    // A handler would undo `nohup`.
+    let mut hangup =
+        if is_signal_ignored(Signal::HUP) { signal(SignalKind::terminate())? } else { signal(SignalKind::hangup())? };
     Ok(async move {
         tokio::select! {
+            _ = hangup.recv() => {}
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
     })
+}
+
+/// Returns whether this process ignores `signal`, as it does SIGHUP under `nohup`.
+pub fn is_signal_ignored(signal: Signal) -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    mask.is_none_or(|mask| mask >> (signal.as_raw() - 1) & 1 == 1)
 }
 
 fn watch_isolation_signals(endpoint: Arc<Endpoint>) -> io::Result<impl Future<Output = ()>> {

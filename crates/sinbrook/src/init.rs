@@ -56,6 +56,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         "currency {} has {decimal_count} decimal places, but amounts have at most two",
         arguments.currency
     );
+    if let Some(Ok(address)) = arguments.advertised_address.as_deref().map(str::parse::<SocketAddr>) {
+        anyhow::ensure!(
+            !address.ip().to_canonical().is_unspecified(),
+            "--advertised-address {address} is a wildcard, which peers cannot dial: give this host's name or IP address"
+        );
+    }
     let api_address = choose_address(arguments.api_address, Ipv4Addr::LOCALHOST.into(), arguments.listen_address)?;
     let mut config = Config::new(&arguments.name, &arguments.currency, api_address);
     (config.registration_number, config.postal_address) = (arguments.registration_number, arguments.postal_address);

@@ -86,10 +86,14 @@ async fn admit_connection(stream: TcpStream, responder: Arc<Responder>, shutdown
     rustix::net::sockopt::set_tcp_user_timeout(&stream, UNREAD_RESPONSE_TIMEOUT.as_millis() as u32)?;
     let service_responder = responder.clone();
     let service = service_fn(move |request| service_responder.clone().answer_request(request));
-    let mut connection =
-        Box::pin(shutdown.watch(
-            http1::Builder::new().max_buf_size(MAX_BUFFER_BYTES).serve_connection(TokioIo::new(stream), service),
-        ));
+    let mut connection = Box::pin(
+        shutdown.watch(
+            http1::Builder::new()
+                .half_close(true)
+                .max_buf_size(MAX_BUFFER_BYTES)
+                .serve_connection(TokioIo::new(stream), service),
+        ),
+    );
     tokio::select! {
         result = timeout(ADMISSION_TIMEOUT, &mut connection) => result?.map_err(io::Error::other)?,
         () = responder.admission.notified() => drop(tokio::spawn(connection)),

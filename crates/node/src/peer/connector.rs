@@ -1,10 +1,9 @@
 //! From a peer's addresses to a TLS stream that ends at the peer, directly or through a relay.
 
 use std::io;
-use std::time::Duration;
+use std::net::SocketAddr;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use futures_util::FutureExt;
 use rustls::AlertDescription;
 use rustls::pki_types::ServerName;
 use sinbrook_protocol::PublicKey;
@@ -15,15 +14,13 @@ use tokio_rustls::TlsConnector;
 
 use super::handshake::{HANDSHAKE_TIMEOUT, Stream, read_message, split_stream, write_message};
 use super::keys::Peer;
+use super::race::{connect_host, race_attempts};
 use super::relay::{CALLBACK_TIMEOUT, ForwardResult};
 use super::{AdmissionRequest, Endpoint, socket};
 use crate::address::parse_relayed_address;
 use crate::descriptors::is_limit_error;
 use crate::engine::ThreadPriority;
 use crate::transport::{DisconnectionCause, ForwardError};
-
-/// The head start of each address over the next. A failure starts the next one at once (RFC 8305, section 5).
-const ATTEMPT_DELAY: Duration = Duration::from_secs(1);
 
 /// Why a dial failed.
 #[derive(Debug, thiserror::Error)]
@@ -54,6 +51,13 @@ impl From<io::Error> for DialError {
     }
 }
 
+fn convert_relay_error(error: io::Error) -> DialError {
+    match is_limit_error(&error) {
+        true => error.into(),
+        false => DialError { cause: DisconnectionCause::RelayUnreachable, detail: error.to_string() },
+    }
+}
+
 impl Endpoint {
     /// Returns a stream to `peer_key`, and the first of `addresses` that gave one.
     pub(super) async fn connect_any<'a>(
@@ -61,23 +65,18 @@ impl Endpoint {
         addresses: &'a [String],
         peer_key: PublicKey,
     ) -> Result<(Stream, Peer, &'a str), DialError> {
-        let start_attempt = async |address: &'a String| (address, self.connect_address(address, Some(peer_key)).await);
-        let (mut unstarted, mut attempts) = (addresses.iter(), FuturesUnordered::new());
-        let (mut cause, mut details) = (DisconnectionCause::NoAddress, Vec::new());
-        loop {
-            if let Some(address) = unstarted.next() {
-                attempts.push(start_attempt(address));
-            }
-            match timeout(ATTEMPT_DELAY, attempts.next()).await {
-                Ok(Some((address, Ok((stream, peer))))) => return Ok((stream, peer, address)),
-                Ok(Some((address, Err(error)))) => {
-                    cause = cause.max(error.cause);
-                    details.push(format!("{address}: {error}"));
-                }
-                Ok(None) => return Err(DialError { cause, detail: details.join("; ") }),
-                Err(_) => {}
-            }
-        }
+        race_attempts(
+            addresses
+                .iter()
+                .map(async |address| match self.connect_address(address, Some(peer_key)).await {
+                    Ok((stream, peer)) => Ok((stream, peer, address.as_str())),
+                    Err(DialError { cause, detail }) => {
+                        Err(DialError { cause, detail: format!("{address}: {detail}") })
+                    }
+                })
+                .collect(),
+        )
+        .await
     }
 
     /// Returns a stream to `address` with its other end, whose first key must be `expected_key` if that is given.
@@ -86,10 +85,24 @@ impl Endpoint {
         address: &str,
         expected_key: Option<PublicKey>,
     ) -> Result<(Stream, Peer), DialError> {
-        let (socket, expected_key) = match parse_relayed_address(address) {
-            Some((key, relay_address)) => (self.request_session(relay_address, key).await?, expected_key.or(Some(key))),
-            None => (socket::connect_tcp(address).await?, expected_key),
+        let Some((key, relay_address)) = parse_relayed_address(address) else {
+            let connect = async |ip_address| {
+                self.authenticate_peer(socket::connect_socket(ip_address).await?, expected_key).await
+            };
+            return connect_host(address, |error| error.into(), &|ip_address| connect(ip_address).boxed()).await;
         };
+        let socket = connect_host(relay_address, convert_relay_error, &|ip_address| {
+            self.request_session(ip_address, key).boxed()
+        })
+        .await?;
+        self.authenticate_peer(socket, expected_key.or(Some(key))).await
+    }
+
+    async fn authenticate_peer(
+        &self,
+        socket: TcpStream,
+        expected_key: Option<PublicKey>,
+    ) -> Result<(Stream, Peer), DialError> {
         let (stream, peer) = self.start_tls(&self.connector, socket).await?;
         if expected_key.is_some_and(|key| key != peer.first_key) {
             let detail = format!("the node at this address has another key, {}", peer.first_key);
@@ -104,10 +117,10 @@ impl Endpoint {
 
     /// Returns a socket whose bytes the relay exchanges with `target_key`. The relay's own key does not matter, because
     /// the next handshake proves who is at the other end.
-    async fn request_session(&self, relay_address: &str, target_key: PublicKey) -> Result<TcpStream, DialError> {
+    async fn request_session(&self, relay_address: SocketAddr, target_key: PublicKey) -> Result<TcpStream, DialError> {
         let exchange = async {
             let (mut stream, _) =
-                self.start_tls(&self.relay_connector, socket::connect_tcp(relay_address).await?).await?;
+                self.start_tls(&self.relay_connector, socket::connect_socket(relay_address).await?).await?;
             let called_at = Instant::now();
             write_message(&mut stream, &AdmissionRequest::Forward { target_key }).await?;
             io::Result::Ok(match timeout(HANDSHAKE_TIMEOUT, read_message::<ForwardResult>(&mut stream)).await?? {
@@ -118,11 +131,7 @@ impl Endpoint {
                 result => result.map(|()| split_stream(stream).0),
             })
         };
-        match exchange.await {
-            Ok(result) => Ok(result.map_err(DisconnectionCause::from)?),
-            Err(error) if is_limit_error(&error) => Err(error.into()),
-            Err(error) => Err(DialError { cause: DisconnectionCause::RelayUnreachable, detail: error.to_string() }),
-        }
+        Ok(exchange.await.map_err(convert_relay_error)?.map_err(DisconnectionCause::from)?)
     }
 
     async fn start_tls(&self, connector: &TlsConnector, socket: TcpStream) -> io::Result<(Stream, Peer)> {

@@ -1,6 +1,5 @@
 //! Outbound connections: one task for each disconnected trustline that has an address, and one for each callback.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Endpoint;
 use super::connector::DialError;
 use super::relay::CALLBACK_TIMEOUT;
-use super::socket::{CONNECT_TIMEOUT, connect_tcp};
+use super::socket::{CONNECT_TIMEOUT, is_host_silent};
 use crate::address::parse_relayed_address;
 use crate::random::generate_random_bytes;
 use crate::transport::{ConnectionState, DialRequest, DialTarget};
@@ -123,7 +122,7 @@ async fn dial_until_connected(link: LinkId, is_redial: bool, endpoint: &Endpoint
 async fn are_all_silent(addresses: &[String]) -> bool {
     let probe_address = async |address: &String| {
         let host_and_port = parse_relayed_address(address).map_or(address.as_str(), |(_, relay)| relay);
-        connect_tcp(host_and_port).await.is_err_and(|error| error.kind() == io::ErrorKind::TimedOut)
+        is_host_silent(host_and_port).await
     };
     let mut probes = FuturesUnordered::from_iter(addresses.iter().map(probe_address));
     while let Some(is_silent) = probes.next().await {

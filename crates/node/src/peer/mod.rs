@@ -18,6 +18,7 @@ mod instances;
 mod invitations;
 mod keys;
 mod quota;
+mod race;
 mod relay;
 mod socket;
 #[cfg(test)]

@@ -10,8 +10,9 @@ use super::handshake::HANDSHAKE_TIMEOUT;
 
 /// Each session shows the relay one trustline, so this bounds its view of the graph.
 const MAX_SESSIONS: usize = 3000;
-/// One partner cannot take the whole relay.
-const MAX_SESSIONS_PER_PARTNER: usize = 500;
+/// Beyond this count, a partner gets a session only while it has fewer than the relay has free. So it can move all of
+/// its sessions here when its other relay fails, but cannot take over half of the relay.
+const PARTNER_SESSION_SHARE: usize = 500;
 /// How many sessions of callers without a trustline start within one [`HANDSHAKE_TIMEOUT`]. A partner ends such a
 /// session by then unless it admits the caller, so strangers cannot fill the relay.
 const MAX_UNKNOWN_CALLERS: usize = 1000;
@@ -49,8 +50,9 @@ impl Quotas {
 
     /// Returns whether `partner_key` may have another session.
     pub fn has_capacity(&self, partner_key: PublicKey) -> bool {
-        self.session_count < MAX_SESSIONS
-            && self.partners.get(&partner_key).is_none_or(|usage| usage.session_count < MAX_SESSIONS_PER_PARTNER)
+        let free_count = MAX_SESSIONS - self.session_count;
+        let own_count = self.partners.get(&partner_key).map_or(0, |usage| usage.session_count);
+        free_count > 0 && own_count < free_count.max(PARTNER_SESSION_SHARE)
     }
 
     /// Counts a session of `partner_key` and returns true, unless it has no capacity.
@@ -97,8 +99,8 @@ mod tests {
     fn limits_the_sessions_of_each_partner_and_of_the_relay() {
         let (mut quotas, now) = (Quotas::default(), Instant::now());
         let keys = [0, 1, 2, 3, 4, 5, 6].map(|index| PublicKey([index; 32]));
-        let counts = keys.map(|key| (0..600).filter(|_| quotas.start_session(key, now)).count());
-        assert_eq!(counts, [500, 500, 500, 500, 500, 500, 0]);
+        let counts = keys.map(|key| (0..2000).filter(|_| quotas.start_session(key, now)).count());
+        assert_eq!(counts, [1500, 750, 500, 250, 0, 0, 0]);
 
         quotas.end_session(keys[0]);
         assert_eq!([keys[1], keys[6], keys[6]].map(|key| quotas.start_session(key, now)), [false, true, false]);

@@ -42,7 +42,7 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Returns the addresses of `host_and_port`. A lookup holds a thread until it ends, also if its caller has gone.
-async fn resolve_address(host_and_port: &str) -> io::Result<Vec<SocketAddr>> {
+pub async fn resolve_address(host_and_port: &str) -> io::Result<Vec<SocketAddr>> {
     static LOOKUP_PERMITS: Semaphore = Semaphore::const_new(MAX_LOOKUPS);
     if let Ok(address) = host_and_port.parse() {
         return Ok(vec![address]);
@@ -55,18 +55,22 @@ async fn resolve_address(host_and_port: &str) -> io::Result<Vec<SocketAddr>> {
     tokio::task::spawn_blocking(look_up_name).await?
 }
 
-/// Returns a configured connection to the first address of `host_and_port` that answers.
-pub async fn connect_tcp(host_and_port: &str) -> io::Result<TcpStream> {
-    let mut result = Err(io::Error::other("the host name has no address"));
-    for address in resolve_address(host_and_port).await? {
-        let attempt = tokio::time::timeout(CONNECT_TIMEOUT, create_socket(address)?.connect(address));
-        result = attempt.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
-        if let Ok(stream) = &result {
-            configure_stream(stream)?;
-            break;
+/// Returns a configured connection to `address`.
+pub async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
+    let stream = tokio::time::timeout(CONNECT_TIMEOUT, create_socket(address)?.connect(address)).await??;
+    configure_stream(&stream)?;
+    Ok(stream)
+}
+
+/// Returns whether no address of `host_and_port` accepts or refuses a connection in time.
+pub async fn is_host_silent(host_and_port: &str) -> bool {
+    let Ok(addresses) = resolve_address(host_and_port).await else { return false };
+    for address in addresses {
+        if !connect_socket(address).await.is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+            return false;
         }
     }
-    result
+    true
 }
 
 /// Sets the options of a peer connection.

@@ -16,6 +16,7 @@ mod documents;
 mod draining;
 mod exports;
 mod format;
+mod host_names;
 mod interrupted_backups;
 mod invitations;
 mod keys;
