@@ -6,12 +6,14 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
 
-use sinbrook_books::report::{LedgerReader, LinkStatus, Projection, ReportError, Snapshot, Trustline};
+use serde_json::json;
+use sinbrook_books::report::exports::{LegacyExports, SetOffExports};
+use sinbrook_books::report::{LedgerReader, Projection, ReportError, Snapshot, Trustline};
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::{DocumentKey, DocumentKind, DocumentRecord};
 use sinbrook_protocol::lift::{AwaitedEdge, Split};
 use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord};
-use sinbrook_protocol::{LinkId, Node, PublicKey};
+use sinbrook_protocol::{LinkId, PublicKey};
 
 use crate::config::ConfigError;
 use crate::contacts::{ContactBook, Contacts};
@@ -35,8 +37,8 @@ pub(crate) struct Books {
     engine: EngineHandle,
     contacts: Arc<ContactBook>,
     pub entry_counts: EntryCounts,
-    /// Held from the snapshot of an export until its period is closed, so that the next export sees that closing.
-    pub closing_lock: Mutex<()>,
+    /// Held from the snapshot of an export until it is recorded, so that the next export sees that record.
+    pub export_lock: Mutex<()>,
     background_start: Once,
 }
 
@@ -55,7 +57,7 @@ impl Books {
             engine,
             contacts,
             entry_counts: EntryCounts::load(data_directory),
-            closing_lock: Mutex::new(()),
+            export_lock: Mutex::new(()),
             background_start: Once::new(),
         });
         if books.projection.has_file() || books.entry_counts.has_initial_counts() {
@@ -86,7 +88,6 @@ impl Books {
         self.start_following();
         let (mut snapshot, contacts) = (self.projection.catch_up(ledger, links)?, self.contacts.get());
         Trustline::set_account_codes(&mut snapshot.trustlines, &contacts.account_codes);
-        snapshot.set_export_closings(&contacts.export_closings);
         query(&snapshot).inspect_err(|error| self.projection.discard_if_damaged(&snapshot, error))
     }
 
@@ -95,40 +96,38 @@ impl Books {
         self.projection.sync_commits()
     }
 
-    /// Records the length of each log, and what its catch-up means for the closings. The next run can derive neither.
-    pub async fn save_entry_counts(self: &Arc<Self>) {
-        if let Err(error) = self.update_closings().await {
-            tracing::warn!("cannot record the closed periods of a trustline: {error}");
+    /// Returns the numbered exports of set-offs, unless those of an earlier release must be converted first.
+    pub fn find_exports(&self) -> Option<SetOffExports> {
+        let contacts = self.contacts.get();
+        contacts.export_times.is_empty().then(|| SetOffExports(contacts.set_off_exports.values().cloned().collect()))
+    }
+
+    /// Returns those exports, or the conversion of the earlier ones against the logs of `snapshot`.
+    pub fn read_exports(&self, snapshot: &Snapshot) -> Result<SetOffExports, ReportError> {
+        let contacts = self.contacts.get();
+        if let Some(exports) = self.find_exports() {
+            return Ok(exports);
         }
+        let fields = json!({"export_times": contacts.export_times, "export_closings": contacts.export_closings});
+        serde_json::from_value::<LegacyExports>(fields)?.convert_exports(snapshot)
+    }
+
+    /// Stores `exports`, which continue those of [`Self::read_exports`].
+    pub async fn save_exports(&self, exports: SetOffExports) -> Result<(), ConfigError> {
+        let replace_exports = move |contacts: &mut Contacts| {
+            contacts.set_off_exports = exports.0.into_iter().map(|export| (export.number, export)).collect();
+            (contacts.export_times, contacts.export_closings) = Default::default();
+            Ok(())
+        };
+        self.contacts.update(replace_exports).await
+    }
+
+    /// Records the length of each log, which the next run cannot derive.
+    pub async fn save_entry_counts(self: &Arc<Self>) {
         let (books, counts) = (self.clone(), self.engine.read(EntryCounts::collect_counts).await);
         if let Ok(Err(error)) = tokio::task::spawn_blocking(move || books.entry_counts.save(counts)).await {
             tracing::warn!("cannot record the lengths of the logs: {error}");
         }
-    }
-
-    async fn update_closings(&self) -> Result<(), ConfigError> {
-        let contacts = self.contacts.get();
-        if contacts.export_closings.is_empty() {
-            return Ok(());
-        }
-        let list_ids = move |node: &Node| {
-            let (views, closings) =
-                (|| node.iter_links().map(|link| node.get_trustline(link)), &contacts.export_closings);
-            let backdated = views().filter(|view| closings.is_backdated(view.id, &view.record.state));
-            let new = backdated.filter(|&view| LinkStatus::from_view(view, false).is_new);
-            let confirmed = views().filter(|view| view.has_caught_up && closings.has_unconfirmed_closing(view.id));
-            (Vec::from_iter(new.map(|view| view.id)), Vec::from_iter(confirmed.map(|view| view.id)))
-        };
-        let (new_ids, confirmed_ids) = self.engine.look_up(list_ids).await;
-        if new_ids.is_empty() && confirmed_ids.is_empty() {
-            return Ok(());
-        }
-        let update_trustlines = move |contacts: &mut Contacts| {
-            new_ids.into_iter().for_each(|id| contacts.export_closings.add_new_trustline(id));
-            confirmed_ids.into_iter().for_each(|id| contacts.export_closings.confirm_closings(id));
-            Ok(())
-        };
-        self.contacts.update(update_trustlines).await
     }
 
     fn start_following(self: &Arc<Self>) {

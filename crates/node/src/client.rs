@@ -10,7 +10,7 @@ use serde_json::Value;
 use ureq::http::Response;
 use ureq::{Agent, Body, RequestBuilder, Timeout};
 
-use crate::api::STALE_COUNT_HEADER;
+use crate::api::{EXPORT_NUMBER_HEADER, STALE_COUNT_HEADER};
 use crate::config::{Config, ConfigError};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -60,6 +60,14 @@ pub struct Client {
     timeout: Duration,
 }
 
+/// What a node says about a file that it sends.
+pub struct ExportHeaders {
+    /// The number of trustlines whose peer has not confirmed it.
+    pub stale_count: u64,
+    /// The number of a recorded accounting export.
+    pub number: Option<u64>,
+}
+
 impl Client {
     /// Returns a client of the API at `url`, such as `http://127.0.0.1:2001`.
     pub fn new(url: &str, token: &str) -> Self {
@@ -93,15 +101,18 @@ impl Client {
         Ok(self.get_export(path, query)?.0)
     }
 
-    /// Like [`Self::get_stream`], and also returns the number of trustlines whose peer has not confirmed the export.
-    pub fn get_export(&self, path: &str, query: &[(&str, &str)]) -> Result<(impl Read + use<>, u64), ClientError> {
+    /// Like [`Self::get_stream`], and also returns what the response's headers say about the file.
+    pub fn get_export(
+        &self,
+        path: &str,
+        query: &[(&str, &str)],
+    ) -> Result<(impl Read + use<>, ExportHeaders), ClientError> {
         let request =
             self.add_authorization(self.agent.get(self.url.clone() + path)).query_pairs(query.iter().copied());
         let response = request.call();
-        let read_count =
-            |response: &Response<Body>| response.headers().get(STALE_COUNT_HEADER)?.to_str().ok()?.parse().ok();
-        let stale_count = response.as_ref().ok().and_then(read_count).unwrap_or(0);
-        Ok((self.check_response(response)?, stale_count))
+        let read_number = |name| response.as_ref().ok()?.headers().get(name)?.to_str().ok()?.parse().ok();
+        let (stale_count, number) = (read_number(STALE_COUNT_HEADER).unwrap_or(0), read_number(EXPORT_NUMBER_HEADER));
+        Ok((self.check_response(response)?, ExportHeaders { stale_count, number }))
     }
 
     /// Returns the items of every page of a list.

@@ -42,7 +42,6 @@ pub(crate) async fn record_rollback(
         writer.close();
         writer.apply_change(|contacts| {
             contacts.remove_unused_invitations();
-            contacts.export_closings.remove_unconfirmed_closings();
             contacts.unconfirmed_restore = contacts.unconfirmed_restore.max(Some(outbox_end));
             Ok(())
         })

@@ -11,7 +11,7 @@ const GROUPS: [(&str, &str); 9] = [
     ("Invoices", "import invoice credit-note approve dispute release outbox withdraw refusals dismiss"),
     ("Bank payments", "announce-payment confirm-payment transfers resolve-transfer"),
     ("Clearing", "clearing set-off default-set-off consent cleared signed-total add-totals splits"),
-    ("Books", "invoices documents history holds notices changes statement export journal verify"),
+    ("Books", "invoices documents history holds notices changes statement export exports journal verify"),
     ("Keys", "key block unblock replace-key approve-key"),
     ("Try and test", "demo scenario testnet simulate"),
 ];

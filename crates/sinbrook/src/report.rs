@@ -9,6 +9,7 @@ use jiff::civil::Date;
 use serde::Serialize;
 use serde_json::{Value, json};
 use sinbrook_books::report::verify_statement;
+use sinbrook_node::client::ExportHeaders;
 use sinbrook_node::signed_total::{FirmTotal, TotalSum};
 
 use crate::action::find_trustline;
@@ -66,6 +67,8 @@ pub enum Command {
         #[command(flatten)]
         export: ExportArguments,
     },
+    /// List the exports of set-offs, newest first
+    Exports(ListArguments),
     /// List open disputes and announced payments, newest first
     Holds {
         /// Only disputes, or only announced payments
@@ -177,6 +180,9 @@ pub struct AccountingArguments {
     /// For QuickBooks: what follows the vendor's name of a firm that is a customer too [default: (vendor)]
     #[arg(long, value_name = "TEXT")]
     vendor_suffix: Option<String>,
+    /// For set-offs before --from that no export has: put them in this file, or leave them out as booked already
+    #[arg(long, value_parser = ["include", "skip"])]
+    earlier: Option<String>,
     #[command(flatten)]
     #[serde(flatten)]
     provisional: ProvisionalArguments,
@@ -253,6 +259,9 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Export { accounts, trustline, export } => {
             export.download_file("/v1/notices/export", &add_trustline(json!(accounts), &export.connection, trustline)?)
         }
+        Command::Exports(list) => {
+            list.print_list("/v1/set-off-exports", &(), &["number", "from", "to", "exported_at", "trustline_id"])
+        }
         Command::Holds { reason, filter, list } => {
             let columns = ["peer_name", "direction", "number", "reason", "amount", "invoices"];
             filter.print_list(&list, "/v1/holds", ("reason", reason), &columns)
@@ -296,7 +305,11 @@ impl ExportArguments {
         // The request may record an export, so an invalid `--output` must fail first.
         let create_file = |output| create_partial_file(output).with_context(|| describe_failure(output));
         let partial_file = self.output.as_deref().map(create_file).transpose()?;
-        let (mut body, stale_count) = self.connection.connect()?.get_export(path, &borrow_query(&query))?;
+        let (mut body, ExportHeaders { stale_count, number }) =
+            self.connection.connect()?.get_export(path, &borrow_query(&query))?;
+        if let Some(number) = number {
+            eprintln!("This is export {number}. Once it is booked, say so when you import your open items.");
+        }
         if stale_count > 0 {
             eprintln!(
                 "warning: trustlines that may not have caught up with this period: at least {stale_count}. Write it \

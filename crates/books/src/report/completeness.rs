@@ -1,43 +1,55 @@
-//! Whether a file may lack entries of its period, because a log is old or the period can still grow.
+//! Whether a file may lack entries of its period.
 //!
-//! The check saves nothing, so no reader changes a later answer.
+//! A period is complete on a trustline if the log has a later entry, such as the closing of its last day, or if the end
+//! that orders the log has confirmed it since the period ended. The check saves nothing.
 
-use std::time::Duration;
-
-use sinbrook_protocol::Time;
 use sinbrook_protocol::ledger::{Operation, Outcome, Settle, Side};
+use sinbrook_protocol::{LinkId, Time};
 
-use super::closings::ExportScope;
+use super::exports::SetOffExports;
 use super::journal::list_accrued_edges;
 use super::notices::{FINALITY_DELAY, get_first_provisional_date};
 use super::period::get_day_start;
-use super::{Absence, LedgerReader, LinkStatus, ReportError, Snapshot, Trustline};
+use super::{LedgerReader, LinkStatus, Period, ReportError, Snapshot, Trustline};
 use crate::calendar::{to_civil_date, to_timestamp};
 
-/// How long after the end of a connection its last entries may be dated. A booking time leads this node's clock by up to an
-/// hour, and the sequencer notices the end within minutes.
-const MAX_IN_FLIGHT_LEAD: Duration = Duration::from_hours(2);
+/// What a file covers.
+pub struct ExportScope<'a> {
+    /// The trustline, unless it covers all.
+    pub link: Option<LinkId>,
+    /// Its days.
+    pub period: Period,
+    /// The status of each link before the snapshot, indexed by link.
+    pub statuses: &'a [LinkStatus],
+    /// The wall clock.
+    pub now: Time,
+}
+
+impl ExportScope<'_> {
+    pub(super) fn covers(&self, trustline: &Trustline) -> bool {
+        self.link.is_none_or(|link| link == trustline.link)
+    }
+}
 
 /// How a file is used.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub enum FileKind {
+#[derive(Clone, Copy, Default)]
+pub enum FileKind<'a> {
     /// It stands for itself, and no later file continues it.
     #[default]
     Statement,
     /// If it has a last date, the next one continues it.
     Journal,
-    /// An accounting export, which the next one continues.
-    Export {
-        /// It closes its period.
-        is_closing: bool,
-    },
+    /// An accounting export that is recorded, so the next one has what it lacks.
+    RecordedExport,
+    /// An accounting export that is not added to these records.
+    ExportCopy(&'a SetOffExports),
 }
 
 /// What a request for a file accepts.
 #[derive(Clone, Copy, Default)]
-pub struct CompletenessOptions {
+pub struct CompletenessOptions<'a> {
     /// How the file is used.
-    pub kind: FileKind,
+    pub kind: FileKind<'a>,
     /// Its logs may be those of an old disk.
     pub allow_stale: bool,
     /// Its period may get further entries.
@@ -56,10 +68,9 @@ pub fn check_completeness(
 ) -> Result<usize, ReportError> {
     let (last_time, new_status) = (scope.period.get_bounds().1, LinkStatus { is_stale: true, ..LinkStatus::default() });
     let statuses = scope.statuses.iter().chain(std::iter::repeat(&new_status));
-    // Booking times never decrease, so a log with a later entry has the whole period.
-    let open_logs = Vec::from_iter(snapshot.trustlines.iter().zip(statuses).filter(|(trustline, _)| {
-        trustline.record.state.booked_at <= last_time && scope.link.is_none_or(|link| link == trustline.link)
-    }));
+    let is_open = |trustline: &Trustline| scope.covers(trustline) && trustline.record.state.booked_at <= last_time;
+    let open_logs =
+        Vec::from_iter(snapshot.trustlines.iter().zip(statuses).filter(|(trustline, _)| is_open(trustline)));
     let has_ended = last_time < scope.now;
     let mut blocking = (open_logs.iter())
         .filter(|(_, status)| status.is_stale && !(status.is_written_off || has_ended && status.has_known_entries));
@@ -70,7 +81,7 @@ pub fn check_completeness(
         && match options.kind {
             FileKind::Statement => false,
             FileKind::Journal => scope.period.to.is_some(),
-            FileKind::Export { .. } => true,
+            FileKind::RecordedExport | FileKind::ExportCopy(_) => true,
         };
     let open_date = get_first_provisional_date(scope.now);
     if is_final && last_time >= get_day_start(open_date) {
@@ -82,27 +93,15 @@ pub fn check_completeness(
     }
     let mut unconfirmed_count = 0;
     for (trustline, status) in open_logs {
-        let log = OpenLog { snapshot, trustline, status, scope, options };
-        let growth = if has_ended && !log.is_closed() { log.find_growth(ledger)? } else { Growth::None };
-        if let Growth::Expected(cause) = growth
-            && is_final
-            && !status.is_written_off
-        {
+        let log = OpenLog { snapshot, trustline, status, scope, kind: options.kind };
+        let cause = if has_ended && !log.is_closed() { log.find_growth(ledger)? } else { None };
+        let is_accepted = !is_final || status.is_written_off || status.is_stale && options.allow_stale;
+        if let Some(cause) = cause.filter(|_| !is_accepted) {
             return Err(ReportError::LateEntries { peer_name: trustline.get_peer_label(), cause });
         }
-        unconfirmed_count += usize::from(status.is_stale || growth != Growth::None);
+        unconfirmed_count += usize::from(status.is_stale || cause.is_some());
     }
     Ok(unconfirmed_count.max(may_lack_trustlines.into()))
-}
-
-/// Whether a period that has ended gets further entries on one trustline.
-#[derive(Clone, Copy, PartialEq)]
-enum Growth {
-    None,
-    /// Only the peer knows.
-    Possible,
-    /// The value is the cause, as a clause.
-    Expected(&'static str),
 }
 
 /// A trustline without an entry after the period of `scope`.
@@ -111,82 +110,53 @@ struct OpenLog<'a> {
     trustline: &'a Trustline,
     status: &'a LinkStatus,
     scope: &'a ExportScope<'a>,
-    options: CompletenessOptions,
+    kind: FileKind<'a>,
 }
 
 impl OpenLog<'_> {
-    /// Returns whether a further entry of the period is in the next accounting export.
+    /// Returns whether a further set-off of the period is in a later accounting export.
     fn is_closed(&self) -> bool {
-        let FileKind::Export { is_closing } = self.options.kind else { return false };
-        let ([first_date, last_date], state) = (self.scope.period.get_dates(), &self.trustline.record.state);
-        let booking_date = first_date.max(state.booked_at.get_date());
-        let has_ended = last_date < get_first_provisional_date(self.scope.now);
-        is_closing && has_ended && self.status.has_caught_up
-            || self.trustline.export_closings.get_export_date(state.head.entry_count + 1, booking_date) > last_date
-    }
-
-    /// Returns the time under which the file has entry `sequence`. A closing moves it in an accounting export.
-    fn get_file_time(&self, sequence: u64, booked_at: Time) -> Time {
-        match self.options.kind {
-            FileKind::Export { .. } => self.trustline.export_closings.get_export_time(sequence, booked_at),
-            FileKind::Statement | FileKind::Journal => booked_at,
-        }
-    }
-
-    fn find_growth(&self, ledger: &dyn LedgerReader) -> Result<Growth, ReportError> {
-        let (Self { trustline, status, scope, .. }, (first_time, last_time)) = (self, self.scope.period.get_bounds());
-        if scope.now - status.peer_clock_lag <= last_time {
-            return Ok(Growth::Expected("the peer's clock still shows that period"));
-        }
-        let mut growth = Growth::None;
-        for stored in ledger.read_later_entries(trustline.link, trustline.record.state.head.entry_count)? {
-            match stored.entry.operation {
-                _ if !(first_time..=last_time)
-                    .contains(&self.get_file_time(stored.sequence, stored.entry.booked_at)) => {}
-                Operation::Settle(settle) if self.is_anticipated(settle)? => growth = Growth::Possible,
-                Operation::Document(_) | Operation::Settle(_) | Operation::Mature => {
-                    return Ok(Growth::Expected("the peer has not confirmed an entry that is dated in that period"));
-                }
-                _ => {}
+        let (Self { trustline, scope, .. }, [first_date, last_date]) = (self, self.scope.period.get_dates());
+        match self.kind {
+            FileKind::Statement | FileKind::Journal => false,
+            FileKind::RecordedExport => true,
+            FileKind::ExportCopy(exports) => {
+                exports.get_dates(trustline.id, scope.now).get_export_date(u64::MAX, first_date) > last_date
             }
         }
-        let absence_growth = if trustline.side == Side::Follower { self.find_absence_growth() } else { Growth::None };
-        Ok(if absence_growth == Growth::None { growth } else { absence_growth })
+    }
+
+    /// Returns why the period, which has ended, can get further entries, as a clause.
+    fn find_growth(&self, ledger: &dyn LedgerReader) -> Result<Option<&'static str>, ReportError> {
+        let (Self { trustline, status, scope, .. }, last_time) = (self, self.scope.period.get_bounds().1);
+        if scope.now - status.peer_clock_lag <= last_time {
+            return Ok(Some("the peer's clock still shows that period"));
+        }
+        for stored in ledger.read_later_entries(trustline.link, trustline.record.state.head.entry_count)? {
+            match stored.entry.operation {
+                _ if stored.entry.booked_at > last_time => break,
+                Operation::Reserve(_) => {}
+                Operation::Settle(settle) if self.is_anticipated(settle)? => {}
+                _ => return Ok(Some("the peer has not confirmed an entry that is dated in that period")),
+            }
+        }
+        // Unless the last connection was synced, the last one that was may have ended at any time since the last entry.
+        let was_synced_later = status.has_caught_up
+            && !status.has_interrupted_catch_up
+            && status.absence.as_ref().is_some_and(|absence| absence.since > to_timestamp(last_time + FINALITY_DELAY));
+        let is_confirmed = trustline.side == Side::Sequencer || status.is_synced || was_synced_later;
+        Ok((!is_confirmed).then_some("the peer orders the log, and has not been connected since that period"))
     }
 
     /// Returns whether the file is a journal that already has the effect of the unconfirmed `settle`. It accrues an edge
     /// only if the lift's other edge is committed in the period.
     fn is_anticipated(&self, settle: Settle) -> Result<bool, ReportError> {
-        if self.options.kind != FileKind::Journal {
+        if !matches!(self.kind, FileKind::Journal) {
             return Ok(false);
         }
         let (edges, lift_id) =
             (list_accrued_edges(self.snapshot, self.scope.period.get_dates()[1])?, settle.lift_id.to_string());
         let is_accrued = edges.iter().any(|(link, id, _)| *link == self.trustline.link && *id == lift_id);
         Ok(is_accrued == (settle.outcome != Outcome::Aborted))
-    }
-
-    /// Returns whether the sequencer may have appended entries of the period that its last connection did not deliver.
-    fn find_absence_growth(&self) -> Growth {
-        let LinkStatus { has_caught_up, has_interrupted_catch_up, is_synced, is_offline, is_stale, absence, .. } =
-            self.status;
-        let (first_time, last_time) = self.scope.period.get_bounds();
-        // Unless the last connection was synced, the last one that was may have ended at any time since the last entry.
-        let is_after_period = |absence: &Absence| {
-            *has_caught_up && !has_interrupted_catch_up && absence.since > to_timestamp(last_time + FINALITY_DELAY)
-        };
-        let next_sequence = self.trustline.record.state.head.entry_count + 1;
-        let is_before_period = |absence: &Absence| {
-            self.get_file_time(next_sequence, Time(absence.since.as_microsecond()) + MAX_IN_FLIGHT_LEAD) < first_time
-        };
-        let will_be_closed = self.options.kind == FileKind::Export { is_closing: true }
-            && last_time.get_date() < get_first_provisional_date(self.scope.now)
-            && self.trustline.can_close_period(self.status);
-        match absence {
-            _ if *is_synced || will_be_closed || (*is_stale && self.options.allow_stale) => Growth::None,
-            Some(absence) if !is_offline || is_after_period(absence) => Growth::None,
-            Some(absence) if is_before_period(absence) => Growth::Possible,
-            _ => Growth::Expected("the peer may have an entry of that period that its last connection did not deliver"),
-        }
     }
 }

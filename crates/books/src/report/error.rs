@@ -24,14 +24,26 @@ pub enum ReportError {
     NotFinal(jiff::civil::Date),
     /// The period of a journal or an accounting export has ended, but a trustline can still book into it.
     #[error(
-        "the period can get further entries on the trustline with {peer_name}, because {cause}: try again later, or \
-         set allow_provisional. The next period's file will not have those entries"
+        "the period can get further entries on the trustline with {peer_name}, because {cause}: try again later, \
+         write off a firm that is gone, or set allow_provisional. The next period's file will not have those entries"
     )]
     LateEntries {
         /// The peer of the first such trustline.
         peer_name: String,
         /// The cause, as a clause.
         cause: &'static str,
+    },
+    /// An accounting export would pass over set-offs that no export has.
+    #[error(
+        "set-offs with {peer_name} from {date} on are before this period, and in no export that this node has recorded. \
+         Export their period first, set earlier to include to put them in this file, or set it to skip if they are \
+         booked already, as may be the case after a restore"
+    )]
+    UnexportedSetOffs {
+        /// The peer of the first such trustline.
+        peer_name: String,
+        /// The date of its first such set-off.
+        date: jiff::civil::Date,
     },
     /// A journal or an accounting export may lack a whole trustline.
     #[error(

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{CREDENTIAL_VERSION, Party};
+use sinbrook_protocol::ledger::Party;
 use sinbrook_protocol::lift::ReservationStatus;
 use sinbrook_protocol::node::{Duplicate, TrustlineView};
 
@@ -17,8 +17,6 @@ pub struct LinkStatus {
     pub is_stale: bool,
     /// A connection has found both logs equal since this node started.
     pub has_caught_up: bool,
-    /// Both were empty then, so no export can have had an entry of this trustline.
-    pub is_new: bool,
     /// The last connection has ended before it found them equal.
     pub has_interrupted_catch_up: bool,
     /// The current connection has found both logs equal.
@@ -29,8 +27,6 @@ pub struct LinkStatus {
     pub only_relay: Option<String>,
     /// The log has every entry that the node is known to have had in an earlier run.
     pub has_known_entries: bool,
-    /// At the next connection, the peer proves a rollback of this node's data directory if it has lost entries.
-    pub has_rollback_proofs: bool,
     /// This firm has blocked the peer's key.
     pub is_blocked: bool,
     /// Why it has done so.
@@ -80,9 +76,7 @@ impl LinkStatus {
             is_stale: !has_caught_up && (is_in_use || is_connected || !has_known_entries),
             has_caught_up,
             has_interrupted_catch_up: view.has_interrupted_catch_up,
-            is_new: view.caught_up_count == Some(0),
             has_known_entries,
-            has_rollback_proofs: record.ledger_version >= CREDENTIAL_VERSION,
             pending_count,
             is_synced: view.is_synced,
             violation: view.violation.map(Into::into),

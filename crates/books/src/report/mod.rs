@@ -6,13 +6,13 @@
 pub mod attention;
 pub mod awaited;
 pub mod cleared;
-pub mod closings;
 mod completeness;
 mod currencies;
 mod cursor;
 mod database;
 pub mod entries;
 mod error;
+pub mod exports;
 pub mod feed;
 mod firms;
 pub mod history;
@@ -25,7 +25,6 @@ pub mod notices;
 mod page_scan;
 mod period;
 mod projection;
-pub mod receivables;
 mod search;
 pub mod settings;
 mod snapshot;
@@ -34,7 +33,7 @@ pub mod statement;
 #[cfg(test)]
 pub(crate) mod tests;
 
-pub use completeness::{CompletenessOptions, FileKind, check_completeness};
+pub use completeness::{CompletenessOptions, ExportScope, FileKind, check_completeness};
 pub use cursor::{Cursor, Page};
 pub use database::Direction;
 pub(crate) use error::DeferredError;

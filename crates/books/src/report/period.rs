@@ -12,7 +12,7 @@ pub(super) const MICROSECONDS_PER_MINUTE: i64 = 60_000_000;
 pub(super) const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
 /// A range of UTC booking dates. Both ends are inclusive, and a missing end is unbounded.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams, ToSchema)]
 #[into_params(parameter_in = Query)]
 pub struct Period {
     /// The first booking date, in UTC.

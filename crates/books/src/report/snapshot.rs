@@ -9,7 +9,6 @@ use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord};
 use sinbrook_protocol::{LinkId, PublicKey, TrustlineId};
 use utoipa::ToSchema;
 
-use super::closings::TrustlineClosings;
 use super::database::{Direction, EntryId};
 use super::{LedgerReader, ReportError, Search};
 
@@ -23,7 +22,6 @@ pub struct Trustline {
     pub(crate) side: Side,
     pub(crate) record: TrustlineRecord,
     pub(crate) account_code: Option<String>,
-    pub(super) export_closings: TrustlineClosings,
 }
 
 /// The other firm of a listed item.
@@ -61,7 +59,6 @@ impl Trustline {
             side: Side::from_keys(own_key, record.peer_key),
             record,
             account_code: None,
-            export_closings: TrustlineClosings::default(),
         }
     }
 
@@ -175,11 +172,6 @@ impl Trustline {
 impl Snapshot {
     pub(super) fn get_trustline(&self, entry: EntryId) -> &Trustline {
         &self.trustlines[entry.get_link().get_index()]
-    }
-
-    /// Returns the trustline of `link`, also in a snapshot of only some links.
-    pub(crate) fn get_link_trustline(&self, link: LinkId) -> &Trustline {
-        &self.trustlines[Trustline::find_index(&self.trustlines, link).expect("the snapshot covers the link")]
     }
 
     /// Returns the link of `id`, or `None` if no trustline is asked for.

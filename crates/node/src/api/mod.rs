@@ -45,7 +45,7 @@ pub use batch::{Batch, BatchResult, MAX_BATCH_ITEMS, UnparsedBatch};
 pub use error::{ApiError, ErrorBody, ErrorDetail};
 pub use extract::{Json, Path, Query, RawBody};
 pub use page::PageQuery;
-pub use reports::STALE_COUNT_HEADER;
+pub use reports::{EXPORT_NUMBER_HEADER, STALE_COUNT_HEADER};
 pub(crate) use server::serve_api;
 pub use sinbrook_books::report::{Page, Search};
 use sinbrook_protocol::{Identity, Signer};

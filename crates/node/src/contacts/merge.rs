@@ -4,7 +4,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sinbrook_books::import::ExportedTimes;
 use sinbrook_books::table::fold_case;
 use sinbrook_protocol::TrustlineId;
 
@@ -27,6 +26,7 @@ impl Contacts {
             account_codes,
             removed_account_codes,
             confirmed_layouts,
+            set_off_exports,
             export_times,
             export_closings,
             invitations,
@@ -49,8 +49,10 @@ impl Contacts {
             }
         }
         merge_maps(&mut self.confirmed_layouts, confirmed_layouts, |own, _| own);
-        merge_maps(&mut self.export_times, export_times, ExportedTimes::merge_times);
-        self.export_closings.merge_backup(export_closings);
+        if (set_off_exports.len(), export_times.len()) > (self.set_off_exports.len(), self.export_times.len()) {
+            (self.set_off_exports, self.export_times, self.export_closings) =
+                (set_off_exports, export_times, export_closings);
+        }
         // A backup has only accepted invitations. Its ledger has their openings, unless the owner has withdrawn them.
         for issued in invitations.values() {
             let trustline = issued.accepted_by.map(|key| TrustlineId::from_keys(issued.invitation.inviter_key, key));

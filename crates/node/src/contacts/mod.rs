@@ -15,9 +15,9 @@ use std::path::Path;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
-use sinbrook_books::import::{ConfirmedLayouts, ExportedTimes};
+use sinbrook_books::import::ConfirmedLayouts;
 use sinbrook_books::report::attention::ForcedWithdrawal;
-use sinbrook_books::report::closings::Closings;
+use sinbrook_books::report::exports::SetOffExport;
 use sinbrook_books::table::is_equal_ignoring_case;
 use sinbrook_protocol::ledger::SetOffTerms;
 use sinbrook_protocol::{Node, PublicKey, Time, TrustlineId};
@@ -51,12 +51,15 @@ pub struct Contacts {
     /// The layouts of CSV files that the owner has confirmed.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub confirmed_layouts: ConfirmedLayouts,
-    /// The times whose set-offs were exported for the accounting system, by trustline.
+    /// The exports of set-offs for the accounting system, by number.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub export_times: BTreeMap<TrustlineId, ExportedTimes>,
-    /// The periods that exports for the accounting system have closed.
-    #[serde(default, skip_serializing_if = "Closings::is_empty")]
-    pub export_closings: Closings,
+    pub set_off_exports: BTreeMap<u32, SetOffExport>,
+    /// What releases up to 0.4.0 recorded about their exports. The next export converts it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub export_times: BTreeMap<String, serde_json::Value>,
+    /// The rest of that record.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub export_closings: BTreeMap<String, serde_json::Value>,
     /// The invitations that this firm made, by id.
     pub invitations: BTreeMap<String, IssuedInvitation>,
     /// The invitations that this firm accepted, and whose inviter's answer has yet to arrive, by the inviter's key.

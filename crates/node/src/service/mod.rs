@@ -14,6 +14,7 @@ mod error;
 mod links;
 mod receipt;
 pub mod requests;
+mod set_off_exports;
 mod submission;
 
 use std::path::Path;

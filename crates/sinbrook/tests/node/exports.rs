@@ -39,6 +39,16 @@ fn post_batches(node: &TestNode, trustline: TrustlineId, batch_count: usize) {
     }
 }
 
+/// Posts an invoice of `peer`, and waits until it is set off against a larger one of `node`.
+fn post_bill(node: &TestNode, peer: &TestNode, trustline: TrustlineId, number: &str) {
+    wait_for_agreement(node, peer, trustline);
+    peer.post_invoice(trustline, number, "10").unwrap();
+    wait_until("the bill is set off", || {
+        node.run_json(&["invoices", "--search", number])["items"][0]["status"] == "paid"
+    });
+    wait_for_agreement(node, peer, trustline);
+}
+
 /// Returns the UTC date that is `day_count` days after today.
 fn format_date(day_count: i64) -> String {
     let time = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(24 * day_count);
@@ -63,14 +73,9 @@ fn only_a_confirmed_export_with_the_full_token_moves_late_set_offs() {
     let export =
         |node: &TestNode, period: &[&str]| get_stdout(node.build_command(&[&["export", "xero"], period].concat()));
     let read_journal = |node: &TestNode| get_stdout(node.build_command(&["journal", "--to", &last_date]));
-    let post_bill = |node: &TestNode, peer: &TestNode, number: &str| {
-        wait_for_agreement(node, peer, trustline);
-        peer.post_invoice(trustline, number, "10").unwrap();
-        wait_for_agreement(node, peer, trustline);
-    };
     export(&node, &["--to", &last_date, "--allow-stale"]);
     peer.start();
-    post_bill(&node, &peer, "BILL-1");
+    post_bill(&node, &peer, trustline, "BILL-1");
     let token = node.config.read_only_api_token.clone();
     let (header, _) =
         start_download_with_token(&node, &format!("/v1/notices/export?layout=xero&to={last_date}"), &token);
@@ -78,13 +83,13 @@ fn only_a_confirmed_export_with_the_full_token_moves_late_set_offs() {
     export(&node, &["--allow-provisional"]);
     export(&node, &["--allow-provisional", "--to", &format_date(4)]);
     read_journal(&node);
-    post_bill(&node, &peer, "BILL-2");
+    post_bill(&node, &peer, trustline, "BILL-2");
     let closed_rows = export(&node, &["--to", &last_date]);
     assert!(closed_rows.contains("BILL-1") && closed_rows.contains("BILL-2"), "{closed_rows}");
 
     node.stop(Signal::KILL);
     node.start();
-    post_bill(&node, &peer, "BILL-3");
+    post_bill(&node, &peer, trustline, "BILL-3");
     assert_eq!(export(&node, &["--to", &last_date]), closed_rows);
     let next_rows = export(&node, &["--allow-provisional", "--from", &next_date]);
     assert!(next_rows.contains("BILL-3") && next_rows.matches("BILL-").count() == 1, "{next_rows}");
@@ -92,7 +97,7 @@ fn only_a_confirmed_export_with_the_full_token_moves_late_set_offs() {
 }
 
 #[test]
-fn export_of_a_stale_trustline_moves_late_set_offs_unless_a_rollback_has_lost_them() {
+fn set_off_that_returns_after_the_export_of_a_stale_trustline_stops_the_next_export() {
     for (index, is_rolled_back) in [(0, false), (0, true), (1, false), (1, true)] {
         // To the API, each entry is four days old when it arrives.
         let mut nodes = create_pair();
@@ -104,44 +109,33 @@ fn export_of_a_stale_trustline_moves_late_set_offs_unless_a_rollback_has_lost_th
         node.post_invoice(trustline, "INV-1", "100").unwrap();
         wait_for_agreement(&node, &peer, trustline);
         node.stop(Signal::TERM);
-        let post_bill = |node: &TestNode, peer: &TestNode| {
-            peer.post_invoice(trustline, "BILL-1", "10").unwrap();
-            wait_for_agreement(node, peer, trustline);
-        };
         if is_rolled_back {
             let snapshot = read_files(&node);
             node.start();
-            post_bill(&node, &peer);
+            post_bill(&node, &peer, trustline, "BILL-1");
             node.stop(Signal::TERM);
             reset_directory(&node, &snapshot);
         }
         peer.stop(Signal::TERM);
         node.start();
-        let count_rows = |node: &TestNode, period: &[&str]| {
-            get_stdout(node.build_command(&[&["export", "xero"], period].concat())).matches("BILL-1").count()
+        let count_rows = |node: &TestNode, options: &[&str]| {
+            get_stdout(node.build_command(&[&["export", "xero"], options].concat())).matches("BILL-1").count()
         };
-        assert_eq!(count_rows(&node, &["--to", &format_date(2)]), 0);
+        assert_eq!(count_rows(&node, &["--to", &format_date(1), "--allow-stale"]), 0);
         peer.start();
         if is_rolled_back {
             wait_for_question(&node);
         }
-        post_bill(&node, &peer);
-        if !is_rolled_back {
-            // The catch-up has confirmed the closing, so a later rollback keeps it.
-            node.stop(Signal::TERM);
-            let snapshot = read_files(&node);
-            node.start();
-            node.post_invoice(trustline, "INV-2", "1").unwrap();
-            wait_for_agreement(&node, &peer, trustline);
-            node.stop(Signal::TERM);
-            reset_directory(&node, &snapshot);
-            node.start();
-            wait_for_question(&node);
-            wait_for_agreement(&node, &peer, trustline);
-        }
-        let periods = [("--to", format_date(2)), ("--from", format_date(3))];
-        let row_counts = periods.map(|(option, date)| count_rows(&node, &["--allow-provisional", option, &date]));
-        assert_eq!(row_counts, if is_rolled_back { [1, 0] } else { [0, 1] }, "node {index}");
+        post_bill(&node, &peer, trustline, "BILL-1");
+        let (day, id) = (&*format_date(2), &*trustline.to_string());
+        let query = [("layout", "xero"), ("from", day), ("to", day), ("trustline_id", id)];
+        assert_eq!(
+            get_error(node.client.get::<Value>("/v1/notices/export", &query)),
+            (409, "unexported_set_offs".into())
+        );
+        assert_eq!(count_rows(&node, &["--from", day, "--to", day, "--trustline", id, "--earlier", "include"]), 1);
+        let exports = node.run_json(&["exports"]);
+        assert_eq!((&exports["items"][0]["number"], &exports["items"][0]["to"]), (&json!(2), &json!(day)));
     }
 }
 
@@ -158,8 +152,7 @@ fn backdated_set_off_of_a_new_trustline_is_in_the_next_export_after_a_restart() 
     assert_eq!(count_rows(&node, &periods[0]), 0);
     let trustline = open_trustline(&node, &peer);
     node.post_invoice(trustline, "INV-1", "100").unwrap();
-    peer.post_invoice(trustline, "BILL-1", "10").unwrap();
-    wait_for_agreement(&node, &peer, trustline);
+    post_bill(&node, &peer, trustline, "BILL-1");
     node.stop(Signal::TERM);
     node.start();
     wait_for_agreement(&node, &peer, trustline);

@@ -94,7 +94,10 @@ impl Notice {
 }
 
 /// Returns what the set-offs of `notice` paid, indexed by [`Direction`].
-pub(super) fn read_settled_claims(snapshot: &Snapshot, notice: &NoticeRow) -> Result<[SettledClaims; 2], ReportError> {
+pub(in crate::report) fn read_settled_claims(
+    snapshot: &Snapshot,
+    notice: &NoticeRow,
+) -> Result<[SettledClaims; 2], ReportError> {
     let amounts = [notice.amounts.get_total(Direction::Receivable)?, notice.amounts.get_total(Direction::Payable)?];
     let mut claims = amounts.map(|amount| SettledClaims { amount, documents: Vec::new(), unapplied: amount });
     let sql = format!(

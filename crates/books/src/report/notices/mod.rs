@@ -3,14 +3,11 @@
 //! It follows from the log alone, and so does its number: both ends have the same notice.
 
 mod content;
-mod export;
 mod list;
-mod parts;
 
 use std::time::Duration;
 
-pub(super) use content::Notice;
-pub use export::{AccountingLayout, ExportOptions, export_notices};
+pub(super) use content::{Notice, NoticeLine, read_settled_claims};
 pub use list::{ListedNotice, NoticeFilter, list_notices};
 use rusqlite::{Connection, Row, params};
 use sinbrook_protocol::{Date, LinkId, Time, TrustlineId};
@@ -22,6 +19,12 @@ use crate::sql::{query_row, query_rows};
 
 /// How long after midnight a day can still get entries, because the peer's clock may book them.
 pub(super) const FINALITY_DELAY: Duration = Duration::from_mins(10);
+
+/// The [`ClearedAmounts`] of a range of entries. A bilateral set-off has allocations of its amount in each direction.
+const PART_AMOUNTS: &str = "
+    SELECT ifnull(sum(amount) FILTER (WHERE direction = 0), 0), ifnull(sum(amount) FILTER (WHERE direction = 1), 0),
+        (SELECT ifnull(sum(amount), 0) / 2 FROM allocations WHERE entry_id BETWEEN ?1 AND ?2 AND source_id = 0)
+    FROM items WHERE id BETWEEN ?1 AND ?2 AND kind = 3";
 
 /// A row of the table `notices`.
 #[derive(Clone, Copy)]
@@ -86,6 +89,30 @@ impl NoticeRow {
     pub fn read(connection: &Connection, link: LinkId, date: Date) -> rusqlite::Result<Self> {
         let sql = "SELECT * FROM notices WHERE link = ? AND date = ?";
         query_row(connection, sql, params![link.0, date.0], Self::from_row)
+    }
+
+    pub fn get_first_sequence(&self) -> u64 {
+        self.entries[0].get_sequence()
+    }
+
+    pub fn get_last_sequence(&self) -> u64 {
+        self.entries[1].get_sequence()
+    }
+
+    /// Returns the part of the notice that the entries from `first_sequence` to `last_sequence` have.
+    pub fn read_part(
+        &self,
+        connection: &Connection,
+        first_sequence: u64,
+        last_sequence: u64,
+    ) -> rusqlite::Result<Self> {
+        let entries = [first_sequence, last_sequence].map(|sequence| EntryId::new(self.link, sequence));
+        if entries == self.entries {
+            return Ok(*self);
+        }
+        let amounts =
+            query_row(connection, PART_AMOUNTS, entries.map(|id| id.0), |row| ClearedAmounts::from_row(row, 0))?;
+        Ok(Self { entries, amounts, ..*self })
     }
 
     /// Returns the number. The start of the trustline's id makes it unique among the notices of both firms.

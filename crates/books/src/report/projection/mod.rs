@@ -50,8 +50,7 @@ impl Projection {
     /// Applies the entries that are new in `ledger`, and returns the result. Books that are corrupt, of another
     /// version or not a prefix of `ledger` are rebuilt.
     ///
-    /// With `links`, the result may cover only those, so its cost does not depend on the other trustlines. Only
-    /// [`Receivables`](super::receivables::Receivables) of those links may be read from it.
+    /// With `links`, the result may cover only those, so its cost does not depend on the other trustlines.
     pub fn catch_up(
         &self,
         ledger: &dyn LedgerReader,

@@ -6,15 +6,12 @@ use sinbrook_protocol::ledger::Side;
 use sinbrook_protocol::{Amount, Time};
 
 use super::awaited::sum_postings;
-use super::closings::create_network;
 use super::fixture::*;
+use super::numbered_exports::{create_network, export_days};
 use crate::calendar::to_timestamp;
-use crate::report::closings::{Closings, ExportScope};
+use crate::report::exports::SetOffExports;
 use crate::report::journal::write_journal;
-use crate::report::{Absence, CompletenessOptions, FileKind, LinkStatus, ReportError, check_completeness};
-
-const READ_ONLY_EXPORT: FileKind = FileKind::Export { is_closing: false };
-const CLOSING_EXPORT: FileKind = FileKind::Export { is_closing: true };
+use crate::report::{Absence, CompletenessOptions, ExportScope, FileKind, LinkStatus, ReportError, check_completeness};
 
 pub(super) fn get_noon(day: i8) -> Time {
     build_period(day, day).get_bounds().0 + Duration::from_hours(12)
@@ -60,9 +57,9 @@ fn check_first_day(status: LinkStatus, options: CompletenessOptions, append_tail
     }
 }
 
-/// Returns [`check_first_day`] of a journal, a read-only export, a closing export and a statement.
+/// Returns [`check_first_day`] of a journal, a copy of an export, a recorded export and a statement.
 fn check_each_kind(status: LinkStatus, options: CompletenessOptions, tail: fn(&mut Network)) -> [Option<usize>; 4] {
-    [FileKind::Journal, READ_ONLY_EXPORT, CLOSING_EXPORT, FileKind::Statement]
+    [FileKind::Journal, FileKind::ExportCopy(&SetOffExports::default()), FileKind::RecordedExport, FileKind::Statement]
         .map(|kind| check_first_day(status.clone(), CompletenessOptions { kind, ..options }, tail))
 }
 
@@ -117,9 +114,9 @@ fn sequencer_that_left_before_the_end_of_the_period_has_not_confirmed_it() {
     let count = Some(trustlines.iter().filter(|trustline| trustline.side == Side::Follower).count());
     assert_ne!(count, Some(0));
     let check_absence = |since| check_each_kind(build_absent_status(since), CompletenessOptions::default(), |_| ());
-    assert_eq!(check_absence(get_noon(1)), [None, None, Some(0), count]);
-    assert_eq!(check_absence(get_noon(1) - Duration::from_hours(13)), [None, None, Some(0), count]);
-    assert_eq!(check_absence(get_noon(1) - Duration::from_hours(15)), [count, count, Some(0), count]);
+    for hour_count in [0, 13, 15, 1_000] {
+        assert_eq!(check_absence(get_noon(1) - Duration::from_hours(hour_count)), [None, None, Some(0), count]);
+    }
     assert_eq!(check_absence(get_noon(2)), [Some(0); 4]);
 }
 
@@ -130,49 +127,32 @@ fn later_connection_without_a_catch_up_does_not_confirm_the_period() {
 }
 
 #[test]
-fn stale_sequencer_refuses_a_final_file_that_cannot_close_its_period() {
+fn stale_sequencer_refuses_a_final_file_that_is_not_recorded() {
     let (has_caught_up, is_stale, has_known_entries) = (false, true, true);
     let status = LinkStatus { has_caught_up, is_stale, has_known_entries, ..build_absent_status(get_noon(2)) };
     let options = CompletenessOptions::default();
-    assert_eq!(check_each_kind(status.clone(), options, |_| ()), [None, None, None, Some(2)]);
-    let closable_status = LinkStatus { has_rollback_proofs: true, ..status.clone() };
-    assert_eq!(check_each_kind(closable_status.clone(), options, |_| ()), [None, None, Some(2), Some(2)]);
-    let append_lift = |network: &mut Network| network.append_lift(0, 1, 1, 30);
-    assert_eq!(check_each_kind(closable_status, options, append_lift), [None, None, None, Some(2)]);
+    assert_eq!(check_each_kind(status.clone(), options, |_| ()), [None, None, Some(2), Some(2)]);
     assert_eq!(check_each_kind(status, CompletenessOptions { allow_stale: true, ..options }, |_| ()), [Some(2); 4]);
 }
 
 #[test]
-fn read_only_repeat_of_a_closed_period_is_complete() {
-    let (ledger, mut snapshot) = create_network().read_books(0);
-    let (statuses, mut closings) = (&vec![build_synced_status(3); 2], Closings::default());
-    let build_scope =
-        |last_day| ExportScope { link: None, period: build_period(1, last_day), statuses, now: get_noon(3) };
-    closings.close_period(&snapshot, &ledger, &build_scope(1)).unwrap();
-    snapshot.set_export_closings(&closings);
-    let options = CompletenessOptions { kind: READ_ONLY_EXPORT, ..CompletenessOptions::default() };
-    let check_until = |last_day| check_completeness(&snapshot, &ledger, &build_scope(last_day), options).ok();
-    assert_eq!([1, 2].map(check_until), [Some(0), None]);
-}
-
-#[test]
-fn entry_in_flight_that_a_closing_moves_refuses_the_next_export_that_closes_nothing() {
-    let in_flight: [(_, fn(&mut Network)); 2] = [
+fn copy_of_an_export_with_an_entry_in_flight_is_complete_only_for_a_closed_period() {
+    let in_flight: [(_, fn(&mut Network)); 3] = [
         (build_synced_status(0), |network| network.append_lift(0, 1, 1, 30)),
         (build_absent_status(get_noon(1)), |_| ()),
+        (build_synced_status(3), |_| ()),
     ];
     for (status, append_tail) in in_flight {
-        let mut network = create_network();
-        let ((ledger, mut snapshot), mut closings) = (network.read_books(0), Closings::default());
-        let statuses = &vec![status; 2];
-        let build_scope = |day| ExportScope { link: None, period: build_period(day, day), statuses, now: get_noon(4) };
-        closings.close_period(&snapshot, &ledger, &build_scope(1)).unwrap();
-        snapshot.set_export_closings(&closings);
+        let (mut network, exports) = (create_network(), &mut SetOffExports::default());
+        export_days(&network, exports, [1, 1, 4]);
+        let (snapshot, statuses) = (network.read_books(0).1, &vec![status; 2]);
         append_tail(&mut network);
-        let options = CompletenessOptions { kind: READ_ONLY_EXPORT, ..CompletenessOptions::default() };
-        let is_served =
-            |day| check_completeness(&snapshot, &network.build_ledger(0), &build_scope(day), options).is_ok();
-        assert_eq!([1, 2, 3].map(is_served), [true, false, true]);
+        let options = CompletenessOptions { kind: FileKind::ExportCopy(exports), ..CompletenessOptions::default() };
+        let check_day = |day| {
+            let scope = ExportScope { link: None, period: build_period(day, day), statuses, now: get_noon(4) };
+            check_completeness(&snapshot, &network.build_ledger(0), &scope, options).ok()
+        };
+        assert_eq!([1, 2].map(check_day), [Some(0), None]);
     }
 }
 
@@ -232,17 +212,14 @@ fn late_entry_is_in_one_of_two_consecutive_journals() {
 
 /// A sequencer that resumes after a pause can append an entry before it notices that its connection has ended.
 #[test]
-#[should_panic(expected = "bug 701")]
 fn late_entry_of_a_resumed_sequencer_is_in_one_of_two_consecutive_journals() {
-    let posting_count = count_late_postings(get_noon(1) - Duration::from_hours(24));
-    assert!(posting_count == 1, "bug 701: the journals have {posting_count} postings of the invoice");
+    assert_eq!(count_late_postings(get_noon(1) - Duration::from_hours(24)), 1);
 }
 
 #[test]
-#[should_panic(expected = "bug 150")]
 fn journal_waits_for_the_sequencer_of_a_closed_trustline_that_left_in_its_period() {
     let options = CompletenessOptions { kind: FileKind::Journal, ..CompletenessOptions::default() };
     assert_eq!(check_first_day(build_absent_status(get_noon(1)), options, |_| ()), None);
     let closed = LinkStatus { is_offline: false, ..build_absent_status(get_noon(1)) };
-    assert_eq!(check_first_day(closed, options, |_| ()), None, "bug 150");
+    assert_eq!(check_first_day(closed, options, |_| ()), None);
 }

@@ -2,7 +2,6 @@
 
 mod allocation;
 mod awaited;
-mod closings;
 mod completeness;
 mod damage;
 mod exports;
@@ -13,4 +12,5 @@ mod journal;
 mod lists;
 mod memory_ledger;
 mod notices;
+mod numbered_exports;
 mod references;

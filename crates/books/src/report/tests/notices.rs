@@ -4,14 +4,13 @@ use jiff::civil::date;
 use serde_json::Value;
 use sinbrook_protocol::ledger::{DocumentBody, Setting};
 
-use super::closings::build_scope;
 use super::exports::{NAMES, create_network};
 use super::fixture::*;
-use crate::report::closings::ExportScope;
-use crate::report::notices::{export_notices, list_notices};
+use crate::report::exports::SetOffExports;
+use crate::report::notices::list_notices;
 use crate::report::period::get_day_end;
 use crate::report::statement::Format;
-use crate::report::{CompletenessOptions, FileKind, LinkStatus, Period, ReportError, check_completeness};
+use crate::report::{CompletenessOptions, ExportScope, FileKind, LinkStatus, Period, ReportError, check_completeness};
 
 /// Returns `date ordinal creditor amount unapplied: documents` for each debt that a notice of `period` changes.
 fn describe_notices(network: &Network, period: Period) -> Vec<String> {
@@ -37,15 +36,13 @@ fn describe_notices(network: &Network, period: Period) -> Vec<String> {
 pub(super) fn export_rows(network: &Network, query: &str) -> Result<Vec<String>, ReportError> {
     let ((ledger, mut snapshot), mut output) = (network.read_books(0), Vec::new());
     snapshot.trustlines[0].account_code = Some("BAK01".into());
-    let (kind, allow_provisional) = (FileKind::Export { is_closing: false }, query.contains("allow_provisional=true"));
-    let scope = ExportScope { statuses: &vec![LinkStatus::default(); 2], ..build_scope(network, query) };
-    check_completeness(
-        &snapshot,
-        &ledger,
-        &scope,
-        CompletenessOptions { kind, allow_provisional, ..Default::default() },
-    )?;
-    export_notices(&snapshot, &ledger, &Default::default(), &scope, &parse_query(query), &mut output)?;
+    let (exports, allow_provisional) = (&SetOffExports::default(), query.contains("allow_provisional=true"));
+    let options = CompletenessOptions { kind: FileKind::ExportCopy(exports), allow_provisional, ..Default::default() };
+    let statuses = &vec![super::completeness::build_synced_status(0); 2];
+    let scope = ExportScope { link: None, period: parse_query(query), statuses, now: network.now };
+    check_completeness(&snapshot, &ledger, &scope, options)?;
+    let plan = exports.plan_export(&snapshot, &scope, Default::default())?;
+    plan.write_file(&snapshot, &ledger, &parse_query(query), &mut output)?;
     let format_prefix = |peer| format!("SO-{:.12}", network.get_trustline_id(peer).to_string());
     let text = String::from_utf8(output).unwrap().replace(&format_prefix(1), "A").replace(&format_prefix(2), "B");
     Ok(text.lines().map(Into::into).collect())

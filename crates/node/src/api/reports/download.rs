@@ -8,9 +8,9 @@ use axum::http::{HeaderName, header};
 use axum::response::{IntoResponse, Response};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
-use sinbrook_books::report::closings::ExportScope;
+use sinbrook_books::report::exports::SetOffExports;
 use sinbrook_books::report::{
-    CompletenessOptions, FileKind, LinkStatus, Period, ReportError, Snapshot, check_completeness,
+    CompletenessOptions, ExportScope, FileKind, LinkStatus, Period, ReportError, Snapshot, check_completeness,
 };
 use sinbrook_protocol::TrustlineId;
 use tokio::sync::oneshot;
@@ -24,6 +24,9 @@ use crate::store::Reader;
 
 /// The response header with the least number of trustlines whose peer has not confirmed that an export is complete.
 pub const STALE_COUNT_HEADER: &str = "sinbrook-stale-trustline-count";
+
+/// The response header with the number of a recorded accounting export.
+pub const EXPORT_NUMBER_HEADER: &str = "sinbrook-export-number";
 
 /// A statement has only inline styles, so a browser may refuse everything else.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'";
@@ -60,7 +63,16 @@ pub(super) struct Download {
     pub period: Period,
     pub stale: StaleQuery,
     pub provisional: ProvisionalQuery,
-    pub kind: FileKind,
+    pub kind: DownloadKind,
+}
+
+/// How a file is used. See [`FileKind`].
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum DownloadKind {
+    Statement,
+    Journal,
+    RecordedExport,
+    ExportCopy,
 }
 
 /// What an export reads.
@@ -68,6 +80,10 @@ pub(super) struct ExportInput<'a> {
     pub snapshot: &'a Snapshot,
     pub ledger: &'a Reader,
     pub scope: &'a ExportScope<'a>,
+    /// The records, if the file is an accounting export.
+    pub exports: &'a SetOffExports,
+    /// The node may lack whole trustlines.
+    pub is_recovering: bool,
 }
 
 type Headers = [(HeaderName, String); 4];
@@ -85,7 +101,7 @@ impl FileType {
 impl Download {
     /// Returns a file of all trustlines that no later one continues.
     pub fn new(title: String, file_type: FileType, period: Period, stale: StaleQuery) -> Self {
-        let (provisional, kind) = (ProvisionalQuery::default(), FileKind::Statement);
+        let (provisional, kind) = (ProvisionalQuery::default(), DownloadKind::Statement);
         Self { title, file_type, trustline_id: None, period, stale, provisional, kind }
     }
 
@@ -99,7 +115,7 @@ impl Download {
         self.period.validate()?;
         let permit = state.limits.admit_download().await?;
         let options = CompletenessOptions {
-            kind: self.kind,
+            kind: FileKind::Statement,
             allow_stale: self.stale.allow_stale,
             allow_provisional: self.provisional.allow_provisional,
             is_recovering: state.links.is_recovering() || state.contacts.get().unconfirmed_restore.is_some(),
@@ -119,22 +135,32 @@ impl Download {
         &self,
         state: &AppState,
         statuses: &[LinkStatus],
-        options: CompletenessOptions,
+        options: CompletenessOptions<'_>,
         result_sender: &oneshot::Sender<T>,
         export: impl Fn(&ExportInput, &mut dyn Write) -> Result<(), ReportError>,
     ) -> Result<(Headers, File), ApiError> {
-        // No other export may change the closings between the snapshot and the end of one that reads them.
-        let uses_closings = matches!(self.kind, FileKind::Export { .. });
-        let _guard = uses_closings.then(|| state.books.closing_lock.lock().unwrap_or_else(PoisonError::into_inner));
+        // No other export may change the records between the snapshot and the end of one that reads them.
+        let is_export = matches!(self.kind, DownloadKind::RecordedExport | DownloadKind::ExportCopy);
+        let _guard = is_export.then(|| state.books.export_lock.lock().unwrap_or_else(PoisonError::into_inner));
         // The snapshot follows this reading, so it has all that was saved by then.
         let (ledger, period, now) = (&Reader::open(&state.data_directory)?, self.period, read_wall_clock());
         Ok(state.books.run_query(ledger, |snapshot| {
             let link = snapshot.find_link(self.trustline_id)?;
             let scope = &ExportScope { link, period, statuses, now };
-            let stale_count = check_completeness(snapshot, ledger, scope, options)?;
+            let exports = &if is_export { state.books.read_exports(snapshot)? } else { SetOffExports::default() };
+            let kind = match self.kind {
+                DownloadKind::Statement => FileKind::Statement,
+                DownloadKind::Journal => FileKind::Journal,
+                DownloadKind::RecordedExport => FileKind::RecordedExport,
+                DownloadKind::ExportCopy => FileKind::ExportCopy(exports),
+            };
+            let stale_count = check_completeness(snapshot, ledger, scope, CompletenessOptions { kind, ..options })?;
             let spool = SpoolWriter::create(&state.data_directory, result_sender)?;
             let mut output = BufWriter::with_capacity(CHUNK_BYTES, spool);
-            export(&ExportInput { snapshot, ledger, scope }, &mut output)?;
+            export(
+                &ExportInput { snapshot, ledger, scope, exports, is_recovering: options.is_recovering },
+                &mut output,
+            )?;
             let firm = match link.map(|link| snapshot.trustlines[link.get_index()].get_peer_reference()) {
                 Some(peer) => format!("{} {}", peer.account_code.unwrap_or_default(), peer.peer_name),
                 None => "all firms".into(),

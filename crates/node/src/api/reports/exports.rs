@@ -1,36 +1,41 @@
 //! The routes that return a file.
 
 use std::io::Write;
+use std::sync::mpsc;
 
 use axum::extract::State;
-use axum::http::{HeaderMap, Method};
+use axum::http::{HeaderMap, HeaderName, Method};
 use axum::response::Response;
 use serde::Deserialize;
-use sinbrook_books::import::ExportedTimes;
 use sinbrook_books::report::cleared::{Interval, list_cleared};
+use sinbrook_books::report::exports::{EarlierSetOffs, ExportOptions, ExportRequest, ExportSummary, SetOffExports};
 use sinbrook_books::report::journal::write_journal;
-use sinbrook_books::report::notices::{self, ExportOptions, get_first_provisional_date};
+use sinbrook_books::report::notices::get_first_provisional_date;
 use sinbrook_books::report::statement::{Evidence, Format, Statement, StatementFile, StatementKind, StatementScope};
-use sinbrook_books::report::{FileKind, Period, ReportError};
+use sinbrook_books::report::{Period, ReportError};
 use sinbrook_protocol::{Signer, TrustlineId};
+use tokio::runtime::Handle;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::download::{Download, ExportInput, FileType, ProvisionalQuery, StaleQuery};
+use super::download::{
+    Download, DownloadKind, EXPORT_NUMBER_HEADER, ExportInput, FileType, ProvisionalQuery, StaleQuery,
+};
 use crate::api::auth::{Access, find_access};
-use crate::api::{ApiError, AppState, ErrorBody, Query};
+use crate::api::{ApiError, AppState, ErrorBody, Json, Page, PageQuery, Query};
 use crate::calendar::{read_wall_clock, to_timestamp};
-use crate::config::ConfigError;
-use crate::contacts::Contacts;
 use crate::signed_total::{FirmTotal, SignedTotal};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct TrustlineQuery {
+struct ExportQuery {
     /// Only this trustline.
     #[param(value_type = Option<String>)]
     trustline_id: Option<TrustlineId>,
+    /// What to do with set-offs before `from` that no export has. Without it they refuse a recorded export.
+    #[param(inline)]
+    earlier: Option<EarlierSetOffs>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -55,6 +60,7 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
         .routes(routes!(get_counterparty_statement))
         .routes(routes!(get_notice_statement))
         .routes(routes!(export_notices))
+        .routes(routes!(list_set_off_exports))
         .routes(routes!(get_journal))
         .routes(routes!(get_signed_total))
 }
@@ -100,7 +106,7 @@ async fn get_journal(
     Query(stale): Query<StaleQuery>,
 ) -> Result<Response, ApiError> {
     let download = Download::new("Journal".into(), FileType::JOURNAL, period, stale);
-    Download { provisional, kind: FileKind::Journal, ..download }
+    Download { provisional, kind: DownloadKind::Journal, ..download }
         .send_export(state, move |input, output| write_journal(input.snapshot, input.ledger, period, output))
         .await
 }
@@ -137,55 +143,59 @@ async fn get_signed_total(
 
 /// Get the notices of a period as payments against a clearing account, for an accounting system
 ///
-/// After a `GET` with the full token, imports expect the accounting system to have these set-offs. If `to` has ended,
-/// it also closes the period: a set-off of it that arrives later is in the next period's export.
+/// A `GET` with the full token is recorded under the number in the header `Sinbrook-Export-Number`, which an import can
+/// attest as booked. A set-off of an exported period that arrives later is in the next period's export.
 #[utoipa::path(get, path = "/v1/notices/export", tag = "books",
-    params(ExportOptions, TrustlineQuery, Period, ProvisionalQuery, StaleQuery), responses(
+    params(ExportOptions, ExportQuery, Period, ProvisionalQuery, StaleQuery), responses(
     (status = 200, body = String, content_type = "text/csv"),
-    (status = 409, description = "The period has no `to`, or can get further set-offs", body = ErrorBody),
+    (status = 409, description = "The period can get further set-offs, or earlier ones are in no export", body = ErrorBody),
     (status = 503, description = "A trustline has not caught up since the restart", body = ErrorBody)))]
 async fn export_notices(
     State(state): State<AppState>,
     method: Method,
     headers: HeaderMap,
     Query(options): Query<ExportOptions>,
-    Query(TrustlineQuery { trustline_id }): Query<TrustlineQuery>,
+    Query(ExportQuery { trustline_id, earlier }): Query<ExportQuery>,
     (Query(period), Query(provisional), Query(stale)): (Query<Period>, Query<ProvisionalQuery>, Query<StaleQuery>),
 ) -> Result<Response, ApiError> {
     options.check_accounts()?;
     // An auditor's copy, or a request without a body, does not reach the accounting system.
     let is_recorded = method == Method::GET && matches!(find_access(&state.config, &headers), Some(Access::Full));
     let download = Download::new(format!("Set-offs for {:?}", options.layout), FileType::CSV, period, stale);
-    let download =
-        Download { trustline_id, provisional, kind: FileKind::Export { is_closing: is_recorded }, ..download };
-    let (contacts, runtime, now) = (state.contacts.clone(), tokio::runtime::Handle::current(), read_wall_clock());
-    let currency = state.config.currency.clone();
-    let write_export = move |&ExportInput { snapshot, ledger, scope }: &ExportInput, output: &mut dyn Write| {
+    let kind = if is_recorded { DownloadKind::RecordedExport } else { DownloadKind::ExportCopy };
+    let (books, currency, runtime) = (state.books.clone(), state.config.currency.clone(), Handle::current());
+    let (number_sender, numbers) = mpsc::channel();
+    let write_export = move |input: &ExportInput, output: &mut dyn Write| {
+        let &ExportInput { snapshot, ledger, scope, exports, is_recovering } = input;
         if trustline_id.is_none() {
             snapshot.check_set_off_currency(&currency, period)?;
         }
-        let mut closings = contacts.get().export_closings.clone();
-        closings.prepare_export(snapshot, scope);
-        notices::export_notices(snapshot, ledger, &closings, scope, &options, output)?;
+        let plan = exports.plan_export(snapshot, scope, ExportRequest { is_recorded, is_recovering, earlier })?;
+        plan.write_file(snapshot, ledger, &options, output)?;
         output.flush()?;
-        if !is_recorded {
-            return Ok(());
+        if let Some(record) = plan.new_record {
+            let exports = SetOffExports(exports.0.iter().cloned().chain([record]).collect());
+            runtime.block_on(books.save_exports(exports)).map_err(|error| ReportError::Ledger(error.into()))?;
         }
-        closings.close_period(snapshot, ledger, scope)?;
-        let ids = snapshot.trustlines.iter().map(|trustline| trustline.get_peer_reference().trustline_id);
-        let ids: Vec<_> = ids.filter(|id| trustline_id.is_none_or(|selected| selected == *id)).collect();
-        let (first_time, last_time) = period.get_bounds();
-        let record_period = move |contacts: &mut Contacts| {
-            contacts.export_closings = closings;
-            for id in ids {
-                let times = contacts.export_times.entry(id).or_default();
-                *times = std::mem::take(times).merge_times(ExportedTimes::from_period(first_time, last_time.min(now)));
-            }
-            Ok(())
-        };
-        runtime.block_on(contacts.update(record_period)).map_err(|error: ConfigError| ReportError::Ledger(error.into()))
+        plan.number.map(|number| number_sender.send(number));
+        Ok(())
     };
-    download.send_export(state, write_export).await
+    let mut response =
+        Download { trustline_id, provisional, kind, ..download }.send_export(state, write_export).await?;
+    response
+        .headers_mut()
+        .extend(numbers.try_iter().map(|number| (HeaderName::from_static(EXPORT_NUMBER_HEADER), number.into())));
+    Ok(response)
+}
+
+/// List the recorded accounting exports, newest first
+#[utoipa::path(get, path = "/v1/set-off-exports", tag = "books", params(PageQuery),
+    responses((status = 200, body = Page<ExportSummary>)))]
+async fn list_set_off_exports(
+    State(state): State<AppState>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<Page<ExportSummary>>, ApiError> {
+    page.select_page(state.service.read_set_off_exports().await?.list_summaries(), |summary| summary).map(Json)
 }
 
 async fn stream_statement(
@@ -200,7 +210,7 @@ async fn stream_statement(
     let (profile, identity, contacts) = (state.config.get_profile(), state.identity.clone(), state.contacts.get());
     let provisional_from = Some(get_first_provisional_date(read_wall_clock()));
     Download { trustline_id: query.trustline_id, ..Download::new(kind.get_title().into(), file_type, period, stale) }
-        .send_export(state, move |&ExportInput { snapshot, ledger, scope }, output| {
+        .send_export(state, move |&ExportInput { snapshot, ledger, scope, .. }, output| {
             if scope.link.is_none() {
                 snapshot.check_set_off_currency(&profile.currency, period)?;
             }

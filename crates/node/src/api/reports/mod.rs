@@ -7,7 +7,7 @@ mod lists;
 mod spool;
 
 use axum::http::StatusCode;
-pub use download::STALE_COUNT_HEADER;
+pub use download::{EXPORT_NUMBER_HEADER, STALE_COUNT_HEADER};
 pub(super) use lists::read_attention;
 use sinbrook_books::report::{Absence, LinkStatus, ReportError};
 use sinbrook_protocol::Node;
@@ -59,6 +59,7 @@ impl From<ReportError> for ApiError {
             ReportError::NotFinal(_) | ReportError::LateEntries { .. } => {
                 Self::new(StatusCode::CONFLICT, "not_final", error)
             }
+            ReportError::UnexportedSetOffs { .. } => Self::new(StatusCode::CONFLICT, "unexported_set_offs", error),
             ReportError::UnknownTrustline(_) | ReportError::UnknownDocument(_) => Self::not_found(error),
             ReportError::CursorExpired => Self::new(StatusCode::GONE, "cursor_expired", error),
             ReportError::NotSigned(_) | ReportError::Stale { .. } | ReportError::Recovering => Self::catching_up(error),
