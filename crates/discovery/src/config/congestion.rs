@@ -20,8 +20,6 @@ pub const TARGET_DISK_DELAY: Duration = Duration::from_millis(10);
 pub const OVERLOAD_DISK_DELAY: Duration = Duration::from_millis(500);
 /// A round waits again while a queue is longer than this. The limit grows with each deferral.
 pub const ADMISSION_DELAY: Duration = Duration::from_millis(8);
-/// A host counts as busy for this time after its mean queueing delay has exceeded that.
-pub const SATURATION_MEMORY: Duration = Duration::from_secs(5);
 /// A round sends at most this many frames, so that a hub handles its input between them.
 pub const MAX_BURST_FRAMES: u32 = 64;
 /// The computing time of the walks and reports that a node may pass on at once.

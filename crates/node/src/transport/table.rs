@@ -57,7 +57,7 @@ impl PeerTable {
             relays: Vec::new(),
             is_relay: config.relay,
         };
-        let mut list = PeerList::load(data_directory);
+        let list = PeerList::load(data_directory);
         let table = Self {
             own_key,
             peers: Mutex::new(Peers { list, states: BTreeMap::new(), moved_relays: Vec::new() }),

@@ -5,10 +5,9 @@ use std::time::Duration;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Side, Verdict};
 use sinbrook_protocol::wire::{Message, Signal};
-use sinbrook_testnet::report::compute_percent;
 use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Options, Simulation, build_invoice};
 
-use crate::debt_graph::{build_network, list_ring_edges, measure_score, post_invoice, post_invoices};
+use crate::debt_graph::measure_score;
 use crate::invariants::REST_TIMEOUT;
 use crate::support::{
     DAY, DEBT, HOUR, LIMIT, LONG_OUTAGE, QUEUED, Ring, SAVED, SECOND, SimulationExt, add_loop, build_pair,
