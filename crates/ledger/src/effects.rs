@@ -5,7 +5,8 @@
 
 use crate::{
     Amount, DocumentKey, DocumentRecord, DocumentState, LedgerMessage, LiftId, LinkId, Operation, OutboxRecord,
-    Outcome, Position, Queue, Refusal, RequestId, Reservation, Row, RowChanges, Signer, StoredEntry, SubmitError,
+    Outcome, Position, Queue, Refusal, RequestId, Reservation, Row, RowChanges, SignedHead, Signer, StoredEntry,
+    SubmitError, Time,
 };
 
 /// One connection of a link. An effect for an earlier connection is dropped.
@@ -53,15 +54,19 @@ pub enum LedgerEffect {
     Synced(ConnectionId),
     /// The peer sees an entry before any later message from this node, so loop detection may act on it.
     Debts(ConnectionId, Debts, Option<(Reservation, ReservationStage)>),
-    /// The result of [`Replica::has_delayed_hold`](crate::Replica::has_delayed_hold) or the currency may have changed.
+    /// The result of [`Replica::is_clearing_paused`](crate::Replica::is_clearing_paused) or the currency may have changed.
     HoldsChanged(LinkId),
-    /// Both ends have a `reserve` entry. The flag is [`Replica::has_queued_hold_on_own_debt`](crate::Replica::has_queued_hold_on_own_debt)
-    /// at that entry, because a later one of the same batch may save the hold.
+    /// Both ends have a `reserve` entry. The flag is set if this end must abort it, as judged at that entry, because a later
+    /// one of the same batch may save the hold that it has passed.
     Reserved(LinkId, Reservation, bool),
     /// Both ends have a `settle` entry with this sequence number.
     Settled(LinkId, Reservation, u64, Outcome),
     /// The sequencer refused this node's reservation.
     ReserveRefused(LinkId, LiftId),
+    /// Return this signature to the follower, which has lost the entries that it covers.
+    SendCredential(ConnectionId, SignedHead),
+    /// This node has signed entries up to this booking time, and its disk lacks them.
+    DataLoss(LinkId, Time),
 }
 
 /// The node's key, store and effect queue, which all of its replicas share.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::deserialize_bounded;
 use crate::replica::MAX_BATCH_ENTRIES;
-use crate::{Authenticator, Entry, Head, Operation, Rejection, Sides, Signature, SignedHead, Time};
+use crate::{Authenticator, Entry, Head, Operation, Precedence, Rejection, Sides, Signature, SignedHead, Time};
 
 /// One message of the log protocol.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,8 +32,7 @@ pub enum LedgerMessage {
     Synced {
         /// The head.
         head: Head,
-        /// The follower lacked entries that it had acknowledged, so its disk is an old one. From ledger version 4 on,
-        /// the follower relies on [`LedgerMessage::RolledBack`], which no reset can lose.
+        /// Unused. It keeps the encoding that release 0.4.0 expects.
         is_follower_rolled_back: bool,
     },
     /// The follower asks the sequencer to append an entry.
@@ -52,21 +51,26 @@ pub enum LedgerMessage {
         /// The cause.
         rejection: Rejection,
     },
-    /// For each debtor, whether the follower's outbox has a hold on its debt. It needs ledger version 4, and is sent
-    /// after each change, and ahead of [`LedgerMessage::Hello`] if there is one.
+    /// The debts that a sequencer of ledger version 6 must keep out of set-offs. It precedes [`LedgerMessage::Hello`].
     WaitingHolds(Sides<bool>),
     /// The follower lacks entries that it had acknowledged, the last of which has this booking time. It precedes those
-    /// entries, and needs ledger version 4.
+    /// entries.
     RolledBack(Time),
+    /// What the sender has queued. It needs ledger version 7, and precedes [`LedgerMessage::Hello`] and
+    /// [`LedgerMessage::Synced`] unless it is the default.
+    Precedence(Precedence),
 }
 
 impl LedgerMessage {
     /// Returns the name under which statistics count this message.
     pub fn get_kind(&self) -> &'static str {
         match self {
-            Self::Hello(_) | Self::Fetch { .. } | Self::Synced { .. } | Self::WaitingHolds(_) | Self::RolledBack(_) => {
-                "sync"
-            }
+            Self::Hello(_)
+            | Self::Fetch { .. }
+            | Self::Synced { .. }
+            | Self::WaitingHolds(_)
+            | Self::RolledBack(_)
+            | Self::Precedence(_) => "sync",
             Self::Entries { .. } => "entries",
             Self::Acknowledge(_) => "acknowledge",
             Self::Propose { .. } => "propose",
@@ -76,6 +80,6 @@ impl LedgerMessage {
 
     /// Returns whether the sender waits for a reaction.
     pub fn needs_acknowledgement(&self) -> bool {
-        !matches!(self, Self::Acknowledge(_) | Self::Reject { .. } | Self::WaitingHolds(_))
+        !matches!(self, Self::Acknowledge(_) | Self::Reject { .. } | Self::WaitingHolds(_) | Self::Precedence(_))
     }
 }

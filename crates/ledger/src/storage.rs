@@ -75,7 +75,7 @@ impl TrustlineRecord {
             dial_address: None,
             state,
             peer_head: None,
-            ledger_version: *LEDGER_VERSIONS.start(),
+            ledger_version: *LEDGER_VERSIONS.end(),
             clock_proof: None,
             uncovered_announcements: Box::default(),
             backdated_invoices: Vec::new(),

@@ -185,7 +185,7 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     let restrict_outbox = move |node: &mut Node| {
         withdrawals.into_iter().for_each(|(trustline, position)| node.repeat_withdrawal(trustline, position));
         refusals.into_iter().for_each(|(link, position)| node.skip_outbox_position(LinkId(link), position));
-        outbox_end.into_iter().for_each(|end| node.pause_documents(end));
+        outbox_end.into_iter().for_each(|_| node.enter_restored_mode(now));
     };
     handle.update(restrict_outbox).await;
 

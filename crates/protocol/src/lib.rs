@@ -11,7 +11,6 @@
 mod connection;
 mod instance;
 pub mod node;
-mod peer_activity;
 pub mod storage;
 pub mod wire;
 

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 pub use sinbrook_ledger::{Archive, OutboxRecord, Refusal, StoredEntry, TrustlineRecord};
-use sinbrook_ledger::{LiftId, LinkId, RowChanges};
+use sinbrook_ledger::{LiftId, LinkId, RowChanges, Time};
 use sinbrook_lift::{LiftRecord, Split};
 
 /// One change of a store.
@@ -44,6 +44,17 @@ pub enum Write {
     Items(LinkId, RowChanges),
     /// Deletes the refusal to which the store gave this id.
     DismissRefusal(i64),
+    /// Replaces the node's [`RestoredMode`].
+    RestoredMode(RestoredMode),
+}
+
+/// The last time that the node has found its data to be old, and whether it still acts on that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoredMode {
+    /// The wall clock at that time. The loss of entries that were booked before it is known.
+    pub restored_at: Time,
+    /// While it is set, the node sets nothing off, and sends no document below this outbox position.
+    pub outbox_end: Option<u64>,
 }
 
 /// The writes of one transaction, in order.
@@ -62,4 +73,6 @@ pub struct StoredState {
     pub outbox: Vec<(LinkId, u64, OutboxRecord)>,
     /// Every unfinished lift.
     pub lifts: Vec<(LiftId, LiftRecord)>,
+    /// The last [`Write::RestoredMode`].
+    pub restored_mode: RestoredMode,
 }

@@ -1,37 +1,20 @@
-//! What the sequencer does beyond validation: it keeps new lifts from passing a hold that waits, and appends the
-//! entries that no user issues.
+//! What the sequencer does beyond validation: it dates each entry, chooses its rules, and refuses the set-offs that
+//! would pass a hold.
 
-use super::{Clocks, Replica, WINDOW_ENTRIES};
-use crate::{DocumentKind, Effects, Entry, Operation, Origin, RULES_VERSION, Rejection, Side, Time};
-
-/// The most open reservations of one creditor that a peer with ledger version 2 accepts.
-const MAX_VERSION_2_RESERVATIONS: usize = 64;
+use super::{Clocks, Replica};
+use crate::{DocumentKind, Effects, Entry, EntryRules, Operation, Origin, RULES_VERSION, Rejection, Side};
 
 impl Replica {
-    /// Returns the booking time at which [`Self::append_due_entry`] has work.
-    pub fn get_due_time(&self) -> Option<Time> {
-        if self.side != Side::Sequencer || !self.is_synced() || self.tail.len() >= WINDOW_ENTRIES {
-            return None;
-        }
-        // No entry is booked before the last one, whatever the clock shows now.
+    /// As the sequencer, moves a log of release 0.1.0 to the rules of version 2. The first entry of an empty log does that.
+    pub(super) fn upgrade_log(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
         let state = self.get_latest_state();
-        let is_overdue = state.get_next_maturity().is_some_and(|time| time <= state.booked_at);
-        if self.needs_upgrade() || is_overdue { Some(Time::default()) } else { state.get_next_maturity() }
+        if self.side == Side::Sequencer && state.has_version_1_rules() && state.head.entry_count > 0 {
+            let entry = self.build_entry(Origin::Sequencer, Operation::Upgrade { version: RULES_VERSION }, clocks);
+            let _clock_out_of_range = self.append_entry(entry, effects);
+        }
     }
 
-    /// Returns whether [`Self::append_due_entry`] must wait until the waiting holds are saved, refused or withdrawn.
-    pub fn is_due_entry_deferred(&self) -> bool {
-        !self.needs_upgrade() && self.is_set_off_deferred()
-    }
-
-    /// Upgrades a log of version 1, or else frees the invoices that have matured and makes the deferred set-offs.
-    pub fn append_due_entry(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
-        let operation =
-            if self.needs_upgrade() { Operation::Upgrade { version: RULES_VERSION } } else { Operation::Mature };
-        let _clock_out_of_range = self.append_entry(self.build_entry(Origin::Sequencer, operation, clocks), effects);
-    }
-
-    /// Appends an operation of either side, if it is valid and no hold waits for the debt that it reserves.
+    /// Appends an operation of either side, if it is valid and passes no hold.
     pub(super) fn append_new_entry(
         &mut self,
         origin: Origin,
@@ -40,19 +23,16 @@ impl Replica {
         effects: &mut dyn Effects,
     ) -> Result<(), Rejection> {
         self.check_peer_support(&operation)?;
-        if self.needs_upgrade() {
-            self.append_due_entry(clocks, effects);
-        }
+        self.upgrade_log(clocks, effects);
         self.update_set_off_pause(clocks, effects);
         let is_invoice =
             matches!(&operation, Operation::Document(document) if document.get_kind() == DocumentKind::Invoice);
-        let entry @ Entry { booked_at, .. } = self.build_entry(origin, operation, clocks);
-        let debtor = entry.get_author().get_opposite();
-        if matches!(entry.operation, Operation::Reserve(_))
-            && (self.has_waiting_hold(debtor) || self.exceeds_peer_quota(debtor))
-        {
+        if matches!(operation, Operation::Reserve(_) | Operation::Mature) && self.is_clearing_paused() {
+            // The follower repeats a `SetOff` once this report has changed back.
+            self.report_precedence(effects);
             return Err(Rejection::Blocked);
         }
+        let entry @ Entry { booked_at, .. } = self.build_entry(origin, operation, clocks);
         self.append_entry(entry, effects)?;
         if is_invoice {
             self.note_backdating(booked_at, clocks, effects);
@@ -60,22 +40,19 @@ impl Replica {
         Ok(())
     }
 
-    /// Returns whether the peer's release would reject a further reservation of the debt of `debtor`.
-    fn exceeds_peer_quota(&self, debtor: Side) -> bool {
-        self.record.ledger_version < 3
-            && self.get_latest_state().get_reservations(debtor).count() >= MAX_VERSION_2_RESERVATIONS
-    }
-
     pub(super) fn build_entry(&self, origin: Origin, operation: Operation, clocks: Clocks) -> Entry {
         let booked_at = clocks.booking_time.max(self.get_latest_state().booked_at);
-        // A proposal may give the follower its first claim.
-        let may_set_off = origin != Origin::Sequencer || self.depends_on_hold_report();
-        Entry { booked_at, origin, rules: self.get_entry_rules(clocks.is_hold_report_stale && may_set_off), operation }
+        let rules = if operation == Operation::Mature { EntryRules::LATEST } else { self.get_entry_rules() };
+        Entry { booked_at, origin, rules, operation }
     }
 
-    /// An empty log needs no upgrade, because its first entry sets its version.
-    fn needs_upgrade(&self) -> bool {
-        let state = self.get_latest_state();
-        state.has_version_1_rules() && state.head.entry_count > 0
+    /// Returns the rules of the next entry. With a peer of 0.4.0 it sets nothing off.
+    pub(super) fn get_entry_rules(&self) -> EntryRules {
+        EntryRules::Version4 { is_set_off_deferred: true }
+    }
+
+    /// Returns whether the log has an entry that a peer of 0.4.0 cannot decode.
+    pub(super) fn has_version_7_log(&self) -> bool {
+        false
     }
 }

@@ -57,17 +57,6 @@ impl Replica {
         }
     }
 
-    /// Stores the wall clock `time` until which this follower answers no hold as queued. Later effects wait for the write.
-    pub fn store_hold_lease_end(&mut self, time: Time, effects: &mut dyn Effects) {
-        (self.record.clock_proof, self.is_dirty) = (Some(self.authenticate_time(time, effects)), true);
-        effects.require_sync();
-    }
-
-    /// Returns the last time of [`Self::store_hold_lease_end`].
-    pub fn get_hold_lease_end(&self) -> Option<Time> {
-        self.record.clock_proof.filter(|_| self.side == Side::Follower).map(|proof| proof.time)
-    }
-
     pub(super) fn check_booking_time(&self, entry: &Entry, clocks: Clocks) -> Result<(), Violation> {
         if entry.booked_at > self.record.state.booked_at.max(clocks.wall_time.max(self.proven_time) + MAX_BOOKING_LEAD)
         {

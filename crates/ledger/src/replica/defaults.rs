@@ -4,8 +4,7 @@
 use std::collections::BTreeSet;
 
 use super::Replica;
-use super::outbox::PendingDocument;
-use super::waiting_holds::HoldScope;
+use super::precedence::Restriction;
 use crate::{
     Amount, Document, DocumentBody, DocumentKey, DocumentKind, Effects, HoldReason, Rejection, Setting, Side,
     Submission,
@@ -43,14 +42,12 @@ impl Replica {
                     *amount = self.find_default_amount(*reason, invoices, effects)?;
                 }
             }
-            // These kinds also end an announcement that they do not name, so they are only for a peer that has no other.
+            // These kinds also end an announcement that they do not name. Only the outbox of an earlier release has them.
             DocumentBody::Payment { amount, invoices, announcement }
             | DocumentBody::DatedPayment { amount, invoices, announcement, .. } => {
                 let (amount, invoices, announcement) = (*amount, invoices.clone(), announcement.clone());
-                let body = DocumentBody::Transfer { amount, invoices, announcement, value_date: document.get_date() };
-                if body.get_ledger_version() <= self.record.ledger_version {
-                    document.body = body;
-                }
+                document.body =
+                    DocumentBody::Transfer { amount, invoices, announcement, value_date: document.get_date() };
             }
             // An opening only adds restrictions, but it may have been built before the log had returned from the peer.
             DocumentBody::Amend(settings) if self.is_synced() && settings.contains(&Setting::Open) => {
@@ -72,7 +69,7 @@ impl Replica {
             |setting: &Setting| if let Setting::Consent { terms, .. } = setting { Some(*terms) } else { None };
         let agreed = settings.iter().find_map(get_terms).unwrap_or_default();
         // The opening repeats the delay of a pending change, which it would otherwise shorten.
-        let changes = self.outbox.list_possible_holds(HoldScope::Either).map(PendingDocument::get_document);
+        let changes = self.outbox.list_restrictions(Restriction::Hold, 0).map(|(_, pending)| pending.get_document());
         let max_delay_hours = (changes.filter(|change| change.number != number).flat_map(Document::get_settings))
             .filter_map(|setting| if let Setting::DelayHours(hours) = setting { Some(hours) } else { None })
             .fold(agreed.delay_hours, u16::max);

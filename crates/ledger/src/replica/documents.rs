@@ -4,7 +4,6 @@
 //! the client was told, and its retry is idempotent.
 
 use super::outbox::PendingDocument;
-use super::waiting_holds::find_hold_scope;
 use super::{Clocks, Phase, Replica};
 use crate::{
     Document, DocumentBody, DocumentKind, DocumentRecord, DocumentState, Effects, LedgerEffect, OutboxRecord, Refusal,
@@ -33,7 +32,6 @@ impl Replica {
             self.send_reply(request, result.map_err(SubmitError::from), effects);
             return None;
         }
-        self.check_submission(&submission.document, effects);
         let position = self
             .add_document(submission, effects)
             .map_err(|error| self.send_reply(request, Err(error), effects))
@@ -89,7 +87,6 @@ impl Replica {
     }
 
     /// Answers the submissions of a document as queued, unless the confirmed log or an earlier document has its identity.
-    /// During a hold lease, a document that may hold debt is only stored, and its submissions keep waiting.
     pub fn queue_document(&mut self, position: u64, clocks: Clocks, effects: &mut dyn Effects) {
         if let Some(result) = self.find_pending_result(position, effects) {
             return self.resolve_document(position, result, clocks, effects);
@@ -97,9 +94,6 @@ impl Replica {
         let has_predecessor = self.outbox.find_predecessor(position).is_some();
         let Some(pending) = self.outbox.get_mut(position) else { return };
         let has_conflict = has_predecessor && !pending.is_stored;
-        if clocks.is_hold_lease_granted && !has_conflict && find_hold_scope(&pending.record.submission).is_some() {
-            return self.store_document(position, effects);
-        }
         let requests = std::mem::take(&mut pending.requests);
         let result = if has_conflict {
             self.outbox.remove(position);
@@ -295,9 +289,6 @@ impl Replica {
         self.report_delayed_hold(position, effects);
         let Some(pending) = self.outbox.remove(position) else { return };
         let link = self.connection.link;
-        if result.is_err() {
-            self.check_refusal(pending.get_document(), effects);
-        }
         if pending.is_stored {
             effects.delete_queued_document(link, position);
             if let Err(rejection) = &result {

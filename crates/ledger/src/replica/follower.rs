@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use super::history::StoredHistory;
 use super::lost_rejections::LostRejections;
-use super::rollback::ROLLBACK_NOTICE_VERSION;
 use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
 use crate::{
     Authenticator, Effects, Entry, Head, LedgerEffect, LedgerMessage, LiftId, Operation, Origin, Rejection,
@@ -24,11 +23,11 @@ pub(super) enum Proposal {
     RaisedLimit,
     /// An entry without effect.
     Note,
+    SetOff,
 }
 
 impl Replica {
-    /// Completes [`LedgerEffect::SendHello`].
-    pub fn send_hello(&mut self, effects: &mut dyn Effects) {
+    pub(super) fn send_hello(&mut self, effects: &mut dyn Effects) {
         (self.phase, self.sent_count) = (Phase::CatchingUp, 0);
         self.send_message(LedgerMessage::Hello(self.sign_head(self.record.state.head, effects)), effects);
     }
@@ -42,7 +41,6 @@ impl Replica {
             if let Some(signature) = batch.last().and_then(|stored| stored.sequencer_signature) {
                 self.sent_count = first_sequence + batch.len() as u64 - 1;
                 let entries = Vec::from_iter(batch.into_iter().map(|stored| stored.entry));
-                self.check_peer_release(&entries)?;
                 self.send_message(LedgerMessage::Entries { first_sequence, entries, signature }, effects);
                 return Ok(());
             }
@@ -121,9 +119,6 @@ impl Replica {
             self.limit_refusals(effects);
         }
         self.handle_lost_rejections(lost_rejections, clocks, effects);
-        if !self.is_synced() && self.record.ledger_version < ROLLBACK_NOTICE_VERSION {
-            self.mark_paused_documents(effects);
-        }
         Ok(())
     }
 
@@ -215,6 +210,7 @@ impl Replica {
             Some(Proposal::Reserve(lift_id)) => {
                 effects.emit(LedgerEffect::ReserveRefused(self.connection.link, lift_id))
             }
+            Some(Proposal::SetOff) => self.handle_set_off_rejection(clocks),
             Some(Proposal::RaisedLimit | Proposal::Note) => {}
             None => return Err(Violation(format!("the sequencer rejected nonce {nonce}, which is not pending"))),
         }

@@ -13,24 +13,21 @@ mod defaults;
 mod documents;
 mod follower;
 mod history;
-mod hold_review;
 mod keys;
 mod lost_rejections;
 mod outbox;
 mod past_approvals;
 mod pending;
+mod precedence;
 mod refusals;
 mod rollback;
 mod sending;
 mod sequencer;
-mod waiting_holds;
+mod set_offs;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::{
-    Applied, Document, Entry, EntryRules, Head, Operation, Outcome, Rejection, Reserve, Side, SignedHead,
-    TrustlineState,
-};
+use super::{Applied, Document, Entry, Head, Operation, Outcome, Rejection, Reserve, Side, SignedHead, TrustlineState};
 use crate::currency::get_minor_unit;
 use crate::{
     Amount, ConnectionId, Debts, Effects, LedgerEffect, LedgerMessage, LinkId, PublicKey, ReservationStage, Signature,
@@ -39,21 +36,23 @@ use crate::{
 pub use backdating::BackdatedInvoices;
 pub use clock::ClockProof;
 use follower::Proposal;
-use hold_review::HoldReview;
 pub use keys::KeyPolicy;
 use outbox::Outbox;
 use past_approvals::PastApprovals;
 pub use pending::{PendingView, WaitReason, WithdrawError};
+pub use precedence::Precedence;
+use precedence::PrecedenceExchange;
 pub use refusals::RefusedProposal;
-pub use rollback::CREDENTIAL_VERSION;
-use rollback::ROLLBACK_NOTICE_VERSION;
 use sequencer::TailEntry;
-use waiting_holds::HoldReport;
+use set_offs::SetOffRetry;
 
 /// The most entries in one [`LedgerMessage::Entries`].
 pub(crate) const MAX_BATCH_ENTRIES: usize = 128;
 /// The most entries or proposals that an end sends ahead of the peer's answer.
 const WINDOW_ENTRIES: usize = 1024;
+
+/// The first ledger version with the `SetOff` entry and [`Precedence`].
+const SET_OFF_VERSION: u16 = 7;
 
 /// A peer broke the protocol, or its log differs. The text is for the node's owner.
 #[derive(Debug)]
@@ -81,14 +80,12 @@ impl From<Rejection> for Violation {
 pub struct Clocks {
     /// This node's wall clock.
     pub wall_time: Time,
-    /// The booking time for a new entry.
+    /// The booking time for a new entry. The follower estimates it.
     pub booking_time: Time,
     /// The later of the two ends' wall clocks.
     pub later_time: Time,
-    /// The peer sent its last frame so long ago that it may have answered a hold as queued since.
-    pub is_hold_report_stale: bool,
-    /// This follower has promised the sequencer to answer no hold as queued yet.
-    pub is_hold_lease_granted: bool,
+    /// This node's protocol clock, which never steps.
+    pub protocol_time: Time,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,8 +125,10 @@ pub struct Replica {
     pub is_blocked_by_peer: bool,
     /// At the sequencer, one of the [`BackdatedInvoices`] is mature by its booking time, but not yet by the clocks.
     pub is_set_off_paused: bool,
-    /// The sequencer has found that the follower has an old disk since the trustline was last synced.
-    is_follower_rolled_back: bool,
+    /// The node may have lost decisions of its owner, so it sets nothing off.
+    is_restored: bool,
+    /// A head that this follower has signed and lost, as the sequencer has proved on this connection.
+    lost_entry_count: u64,
     connection: ConnectionId,
     phase: Phase,
     key_policy: Option<Box<KeyPolicy>>,
@@ -145,9 +144,6 @@ pub struct Replica {
     past_approvals: PastApprovals,
     /// The booking time of the last entry that was on the disk at the start of this run.
     loaded_booked_at: Time,
-    /// The booking time of the last confirmed entry of this run. A key replacement does not count, because the sequencer
-    /// appends it during a catch-up.
-    confirmed_booked_at: Time,
     /// The sequencer's unconfirmed entries, and the state after them if there are any.
     tail: VecDeque<TailEntry>,
     tail_state: Option<Box<TrustlineState>>,
@@ -159,8 +155,8 @@ pub struct Replica {
     last_nonce: u64,
     /// By outbox position, the lost rejections that apply once the trustline is synced.
     delayed_rejections: Vec<(u64, Rejection)>,
-    hold_report: HoldReport,
-    hold_review: HoldReview,
+    precedence: PrecedenceExchange,
+    set_off_retry: Option<SetOffRetry>,
 }
 
 impl Replica {
@@ -177,7 +173,8 @@ impl Replica {
             has_conflict: false,
             is_blocked_by_peer: false,
             is_set_off_paused: false,
-            is_follower_rolled_back: false,
+            is_restored: false,
+            lost_entry_count: 0,
             connection: ConnectionId { link, generation: 0 },
             phase: Phase::Disconnected,
             key_policy: None,
@@ -188,7 +185,6 @@ impl Replica {
             proven_time: Time::default(),
             past_approvals: PastApprovals::default(),
             loaded_booked_at: Time::default(),
-            confirmed_booked_at: Time::default(),
             tail: VecDeque::new(),
             tail_state: None,
             sent_count: 0,
@@ -196,8 +192,8 @@ impl Replica {
             proposals: BTreeMap::new(),
             last_nonce: 0,
             delayed_rejections: Vec::new(),
-            hold_report: HoldReport::default(),
-            hold_review: HoldReview::default(),
+            precedence: PrecedenceExchange::default(),
+            set_off_retry: None,
             record,
         };
         if replica.side == Side::Sequencer {
@@ -265,9 +261,13 @@ impl Replica {
     }
 
     /// Records the highest `version` of the log protocol that both ends offer on the current connection.
-    pub fn set_ledger_version(&mut self, version: u16) {
-        self.hold_report.has_version = true;
+    pub fn set_ledger_version(&mut self, version: u16) -> Result<(), Violation> {
+        if version < SET_OFF_VERSION && self.has_version_7_log() {
+            return Err(Violation::OLDER_RELEASE.into());
+        }
+        self.precedence.has_version = true;
         self.is_dirty |= std::mem::replace(&mut self.record.ledger_version, version) != version;
+        Ok(())
     }
 
     /// Refuses an `operation` that the peer's release cannot decode.
@@ -281,16 +281,6 @@ impl Replica {
         )))
     }
 
-    /// Fails if the peer's release cannot decode one of `entries`, which the log already has.
-    fn check_peer_release(&self, entries: &[Entry]) -> Result<(), Violation> {
-        let has_only_old_rules = EntryRules::from_ledger_version(self.record.ledger_version) == EntryRules::Version3;
-        let is_unknown = |entry: &Entry| {
-            self.check_peer_support(&entry.operation).is_err()
-                || (has_only_old_rules && entry.rules != EntryRules::Version3)
-        };
-        if entries.iter().any(is_unknown) { Err(Violation::OLDER_RELEASE.into()) } else { Ok(()) }
-    }
-
     /// Ends the connection, and answers the waiting submissions as queued.
     pub fn handle_disconnected(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
         self.connection.generation = self.connection.generation.wrapping_add(1);
@@ -298,7 +288,7 @@ impl Replica {
         self.phase = Phase::Disconnected;
         self.is_blocked_by_peer = false;
         self.proposals = BTreeMap::new();
-        self.hold_report = HoldReport::default();
+        (self.precedence, self.set_off_retry) = (PrecedenceExchange::default(), None);
         self.requeue_documents(clocks, effects);
     }
 
@@ -327,8 +317,9 @@ impl Replica {
             (Sequencer, Phase::Synced, LedgerMessage::Propose { nonce, authenticator, operation }) => {
                 self.handle_proposal(nonce, authenticator, operation, clocks, effects)
             }
-            (Sequencer, _, LedgerMessage::WaitingHolds(holds)) => {
-                self.hold_report.follower_holds = holds;
+            (Sequencer, _, LedgerMessage::WaitingHolds(_)) => Ok(()),
+            (_, _, LedgerMessage::Precedence(precedence)) => {
+                (self.precedence.received, self.set_off_retry) = (precedence, None);
                 Ok(())
             }
             (Follower, Phase::CatchingUp, LedgerMessage::Fetch { first_sequence }) => {
@@ -342,14 +333,11 @@ impl Replica {
                 self.verify_batch(first_sequence, &entries, &signature, effects)?;
                 self.follow_entries(entries, signature, clocks, effects)
             }
-            (Follower, Phase::CatchingUp, LedgerMessage::Synced { head, is_follower_rolled_back }) => {
-                if is_follower_rolled_back && self.record.ledger_version < ROLLBACK_NOTICE_VERSION {
-                    self.mark_outdated_documents(self.confirmed_booked_at, clocks, effects);
-                }
+            (Follower, Phase::CatchingUp, LedgerMessage::Synced { head, .. }) => {
                 self.handle_sequencer_head(head, effects)
             }
             (Follower, Phase::CatchingUp, LedgerMessage::RolledBack(booked_at)) => {
-                self.mark_outdated_documents(booked_at, clocks, effects);
+                self.handle_rollback_notice(booked_at, clocks, effects);
                 Ok(())
             }
             (Follower, Phase::Synced, LedgerMessage::Reject { nonce, rejection }) => {
@@ -365,8 +353,10 @@ impl Replica {
     pub fn finish_sync(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
         (self.phase, self.has_caught_up, self.has_conflict) = (Phase::Synced, true, false);
         if self.side == Side::Sequencer {
-            let is_follower_rolled_back = std::mem::take(&mut self.is_follower_rolled_back);
-            self.send_message(LedgerMessage::Synced { head: self.record.state.head, is_follower_rolled_back }, effects);
+            self.report_precedence(effects);
+            let head = self.record.state.head;
+            self.send_message(LedgerMessage::Synced { head, is_follower_rolled_back: false }, effects);
+            self.upgrade_log(clocks, effects);
         }
         self.skip_lost_nonces(clocks.wall_time);
         self.handle_delayed_rejections(clocks, effects);
@@ -384,8 +374,7 @@ impl Replica {
     /// Tells the peer of the durable head, which this node has signed.
     pub fn announce_head(&mut self, signed: SignedHead, effects: &mut dyn Effects) {
         match self.side {
-            // A new entry is one that the peer can decode. The next acknowledgement reports an earlier one.
-            Side::Sequencer => _ = self.send_entries(Some(signed), effects),
+            Side::Sequencer => self.send_entries(Some(signed), effects),
             Side::Follower => self.send_message(LedgerMessage::Acknowledge(signed), effects),
         }
     }
@@ -394,7 +383,7 @@ impl Replica {
     /// unless the connection ends first.
     pub fn offer_reserve(&mut self, reserve: Reserve, clocks: Clocks, effects: &mut dyn Effects) {
         let operation = Operation::Reserve(reserve);
-        if self.side == Side::Follower && !self.has_waiting_hold(Side::Sequencer) {
+        if self.side == Side::Follower && !self.is_clearing_paused() {
             self.send_proposal(operation, Proposal::Reserve(reserve.lift_id), effects);
         } else if self.side == Side::Follower || self.append_own_entry(operation, clocks, effects).is_err() {
             effects.emit(LedgerEffect::ReserveRefused(self.connection.link, reserve.lift_id));
@@ -468,19 +457,17 @@ impl Replica {
 
     /// Acts on an entry that was just applied to the confirmed state.
     fn handle_confirmed(&mut self, stored: &StoredEntry, applied: Applied, clocks: Clocks, effects: &mut dyn Effects) {
-        self.is_dirty = true;
+        (self.is_dirty, self.set_off_retry) = (true, None);
         let link = self.connection.link;
-        self.check_overlap(stored, applied, effects);
-        if !matches!(stored.entry.operation, Operation::ReplaceKey { .. }) {
-            self.confirmed_booked_at = stored.entry.booked_at;
-        }
         match (&stored.entry.operation, applied.reservation) {
             (Operation::Settle(settle), Some(reservation)) => {
                 effects.emit(LedgerEffect::Settled(link, reservation, stored.sequence, settle.outcome));
                 self.outbox.unblock_documents();
             }
             (_, Some(reservation)) => {
-                effects.emit(LedgerEffect::Reserved(link, reservation, self.has_queued_hold_on_own_debt()))
+                // The sequencer has appended it before it could know of the cause.
+                let is_refused = self.side == Side::Follower && self.is_clearing_paused();
+                effects.emit(LedgerEffect::Reserved(link, reservation, is_refused))
             }
             (Operation::Document(document), _) => self.handle_confirmed_document(stored, document, clocks, effects),
             (Operation::Mature | Operation::Upgrade { .. }, _) => self.outbox.unblock_documents(),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::waiting_holds::{HoldScope, find_hold_scope};
+use super::precedence::Restriction;
 use crate::{Document, DocumentKind, OutboxRecord, RequestId, Time};
 
 #[derive(Debug)]
@@ -26,8 +26,6 @@ pub(super) struct PendingDocument {
 
 impl PendingDocument {
     pub fn get_document(&self) -> &Document {
-        #[cfg(test)]
-        tests::VISIT_COUNT.set(tests::VISIT_COUNT.get() + 1);
         &self.record.submission.document
     }
 }
@@ -41,8 +39,8 @@ pub(super) struct Outbox {
     documents: BTreeMap<u64, PendingDocument>,
     /// The kind, the result of [`DocumentKind::get_identity`] and the position of each document.
     identities: BTreeSet<(DocumentKind, String, u64)>,
-    /// The result of [`find_hold_scope`] and the position of each document that has one.
-    possible_holds: BTreeSet<(HoldScope, u64)>,
+    /// The position of each document under each [`Restriction`] that applies to it.
+    restrictions: BTreeSet<(Restriction, u64)>,
     unsent: BTreeSet<u64>,
     blocked: Vec<u64>,
     next_position: u64,
@@ -61,16 +59,14 @@ impl Outbox {
         self.documents.values().map(PendingDocument::get_document)
     }
 
-    /// Returns the documents that may keep the debt of `scope` out of set-offs, in order.
-    pub fn list_possible_holds(&self, scope: HoldScope) -> impl Iterator<Item = &PendingDocument> {
-        self.possible_holds.range((scope, 0)..=(scope, u64::MAX)).map(|(_, position)| &self.documents[position])
-    }
-
-    /// Returns the unsent documents of `scope` that are not paused, with their positions, in order.
-    pub fn list_unsent_holds(&self, scope: HoldScope) -> impl Iterator<Item = (u64, &PendingDocument)> {
-        let positions = self.possible_holds.range((scope, 0)..=(scope, u64::MAX)).map(|&(_, position)| position);
-        let unsent = positions.filter(|position| self.unsent.contains(position));
-        unsent.map(|position| (position, &self.documents[&position])).filter(|(_, pending)| !pending.is_paused)
+    /// Returns the documents from position `start` on to which `restriction` applies, with their positions, in order.
+    pub fn list_restrictions(
+        &self,
+        restriction: Restriction,
+        start: u64,
+    ) -> impl Iterator<Item = (u64, &PendingDocument)> {
+        let keys = self.restrictions.range((restriction, start)..=(restriction, u64::MAX));
+        keys.map(|&(_, position)| (position, &self.documents[&position]))
     }
 
     pub fn get(&self, position: u64) -> Option<&PendingDocument> {
@@ -126,6 +122,11 @@ impl Outbox {
         position < self.restored_end
     }
 
+    /// Returns the position that follows the documents from the disk.
+    pub fn get_restored_end(&self) -> u64 {
+        self.restored_end
+    }
+
     /// Returns the positions of the documents from the disk.
     pub fn list_restored_positions(&self) -> Vec<u64> {
         self.documents.range(..self.restored_end).map(|(&position, _)| position).collect()
@@ -136,7 +137,8 @@ impl Outbox {
         let position = stored_position.unwrap_or(self.next_position);
         self.next_position = self.next_position.max(position + 1);
         self.identities.insert(build_identity(&record.submission.document, position));
-        self.possible_holds.extend(find_hold_scope(&record.submission).map(|scope| (scope, position)));
+        let restrictions = Restriction::ALL.into_iter().filter(|kind| kind.applies_to(&record.submission.document));
+        self.restrictions.extend(restrictions.map(|restriction| (restriction, position)));
         let is_stored = stored_position.is_some();
         if is_stored {
             self.restored_end = self.next_position;
@@ -171,8 +173,8 @@ impl Outbox {
     pub fn remove(&mut self, position: u64) -> Option<PendingDocument> {
         let pending = self.documents.remove(&position)?;
         self.identities.remove(&build_identity(pending.get_document(), position));
-        for scope in HoldScope::ALL {
-            self.possible_holds.remove(&(scope, position));
+        for restriction in Restriction::ALL {
+            self.restrictions.remove(&(restriction, position));
         }
         self.unsent.remove(&position);
         if pending.was_blocked {
@@ -188,6 +190,7 @@ impl Outbox {
 
     /// Pauses the documents below position `end`, and resumes the others.
     pub fn pause_documents(&mut self, end: u64) {
+        self.next_position = self.next_position.max(end);
         for (&position, pending) in &mut self.documents {
             pending.was_blocked |= position < end;
             if std::mem::replace(&mut pending.is_paused, position < end) {
@@ -259,6 +262,3 @@ impl Outbox {
             .collect()
     }
 }
-
-#[cfg(test)]
-mod tests;

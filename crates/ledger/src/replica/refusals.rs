@@ -58,7 +58,9 @@ impl Replica {
 
     pub(super) fn check_revocation(&self, entry: &Entry) -> Result<(), Violation> {
         let refused = &self.record.refused_proposals;
-        if let (Origin::Follower { nonce, .. }, Operation::Document(document)) = (entry.origin, &entry.operation)
+        // This node has accepted the lost entries once, and may have proposed the document again before that.
+        if self.record.state.head.entry_count >= self.lost_entry_count
+            && let (Origin::Follower { nonce, .. }, Operation::Document(document)) = (entry.origin, &entry.operation)
             && let candidates @ [_, ..] = &refused[refused.partition_point(|refused| refused.max_nonce < nonce)..]
             && let digest = compute_digest(document)
             && candidates.iter().any(|refused| refused.digest == digest)

@@ -1,4 +1,6 @@
-//! The outbox of an old disk, such as a restored backup.
+//! An old disk, such as a restored backup: its proof, and its outbox.
+//!
+//! A peer that shows this node's signature on a longer log proves that the node has lost data.
 //!
 //! The run that followed the backup may have had a queued document refused, and its user may have issued it again under
 //! another number. Sending it now would book the debt twice, so the owner decides. That run may also have withdrawn it.
@@ -6,22 +8,64 @@
 //! Such a document is marked in the transaction that writes the first lost entry, so no reset or crash loses the mark.
 
 use super::{Clocks, Replica};
-use crate::{Document, Effects, Entry, Operation, OutboxRecord, Rejection, Time};
-
-/// The first ledger version with [`LedgerMessage::RolledBack`](crate::LedgerMessage::RolledBack).
-pub(super) const ROLLBACK_NOTICE_VERSION: u16 = 4;
-/// The first ledger version whose sequencer returns the signature of a follower that has lost entries.
-pub const CREDENTIAL_VERSION: u16 = 5;
+use crate::{
+    Document, Effects, Entry, LedgerEffect, LedgerMessage, Operation, OutboxRecord, Rejection, SignedHead, Time,
+};
 
 const CAUSE: &str =
     "it was queued in a restored ledger and may have been refused since; issue it again if it still applies";
 
 impl Replica {
-    /// Keeps the documents below outbox position `end` from being sent, and resumes the others. Pausing must precede
-    /// the first connection.
-    pub fn pause_documents(&mut self, end: u64, effects: &mut dyn Effects) {
-        self.outbox.pause_documents(end);
-        for position in self.list_paused_positions() {
+    /// As the sequencer, tells a follower that has lost entries, and returns its signature of them.
+    pub(super) fn send_rollback_notice(&self, effects: &mut dyn Effects) {
+        if let Some(credential) = self.record.peer_head {
+            effects.emit(LedgerEffect::SendCredential(self.connection, credential));
+        }
+        self.send_message(LedgerMessage::RolledBack(self.record.state.booked_at), effects);
+    }
+
+    /// Takes a head that the sequencer says this follower has signed.
+    pub fn handle_credential(&mut self, credential: SignedHead, effects: &dyn Effects) {
+        if self.verify_head(effects.get_signer().get_signing_key(), &credential, effects).is_ok() {
+            self.lost_entry_count = credential.head.entry_count;
+        }
+    }
+
+    /// Takes the sequencer's notice that this follower lacks entries up to the booking time `booked_at`.
+    pub(super) fn handle_rollback_notice(&mut self, booked_at: Time, clocks: Clocks, effects: &mut dyn Effects) {
+        if self.lost_entry_count > self.record.state.head.entry_count {
+            self.handle_lost_entries(booked_at, clocks, effects);
+        } else {
+            self.mark_outdated_documents(booked_at, clocks, effects);
+        }
+    }
+
+    /// Acts on the proof that this node has signed entries up to the booking time `booked_at`, and lacks them.
+    pub(super) fn handle_lost_entries(&mut self, booked_at: Time, clocks: Clocks, effects: &mut dyn Effects) {
+        self.mark_outdated_documents(booked_at, clocks, effects);
+        // After a catch-up in this run, the entries are those of a copy that ran while this process was paused.
+        if !self.has_caught_up {
+            effects.emit(LedgerEffect::DataLoss(self.connection.link, booked_at));
+        }
+    }
+
+    /// With an `outbox_end`, stops all set-offs and keeps the documents below that position from being sent. Without one,
+    /// resumes both.
+    pub fn set_restored(&mut self, outbox_end: Option<u64>, effects: &mut dyn Effects) {
+        self.is_restored = outbox_end.is_some();
+        self.outbox.pause_documents(outbox_end.unwrap_or(0));
+        effects.emit(LedgerEffect::HoldsChanged(self.connection.link));
+    }
+
+    /// Returns the outbox position that follows the documents of earlier runs.
+    pub fn get_restored_end(&self) -> u64 {
+        self.outbox.get_restored_end()
+    }
+
+    /// Records that the paused documents come from a backup, so that they are older than every entry that it lacks.
+    pub fn mark_backup_documents(&mut self, effects: &mut dyn Effects) {
+        let paused = self.outbox.list_range(0..u64::MAX).filter(|(_, pending)| pending.is_paused);
+        for position in Vec::from_iter(paused.map(|(position, _)| position)) {
             self.update_record(position, effects, |record| record.precedes_missing_entries = true);
         }
     }
@@ -57,20 +101,13 @@ impl Replica {
     ///
     /// One that was queued before a catch-up may also be newer than the old disk, which only the clocks can tell. If the
     /// clock has stepped back behind its submission or behind the log, it counts as older.
-    pub(super) fn mark_outdated_documents(&mut self, booked_at: Time, clocks: Clocks, effects: &mut dyn Effects) {
+    fn mark_outdated_documents(&mut self, booked_at: Time, clocks: Clocks, effects: &mut dyn Effects) {
         let has_advanced = booked_at > self.loaded_booked_at;
         for position in self.outbox.list_restored_positions() {
             let is_recent = has_advanced && (booked_at..=clocks.wall_time).contains(&Time(position as i64));
             self.update_record(position, effects, |record| {
                 record.is_outdated |= record.precedes_missing_entries || !is_recent;
             });
-        }
-    }
-
-    /// Marks the documents of a backup whose log grows, because an earlier release reports a rollback only once.
-    pub(super) fn mark_paused_documents(&mut self, effects: &mut dyn Effects) {
-        for position in self.list_paused_positions() {
-            self.update_record(position, effects, |record| record.is_outdated = true);
         }
     }
 
@@ -87,10 +124,5 @@ impl Replica {
                 self.resolve_document(position, result, clocks, effects);
             }
         }
-    }
-
-    fn list_paused_positions(&self) -> Vec<u64> {
-        let documents = self.outbox.list_range(0..u64::MAX);
-        documents.filter(|(_, pending)| pending.is_paused).map(|(position, _)| position).collect()
     }
 }

@@ -38,8 +38,12 @@ fn list_changed_fields(document: &Document) -> Vec<std::mem::Discriminant<Settin
 impl Replica {
     /// Returns whether [`Self::send_documents`] may have work.
     pub fn can_send_documents(&self) -> bool {
-        self.outbox.has_unsent()
-            && self.is_synced()
+        self.outbox.has_unsent() && self.can_propose()
+    }
+
+    /// Returns whether the connection takes another new entry of this end.
+    pub(super) fn can_propose(&self) -> bool {
+        self.is_synced()
             && !self.is_blocked()
             && !self.is_blocked_by_peer
             && self.tail.len() + self.proposals.len() < WINDOW_ENTRIES
@@ -48,8 +52,10 @@ impl Replica {
     /// Appends or proposes unsent documents, as far as the window allows and none waits for an answer.
     pub fn send_documents(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
         while self.can_send_documents() {
-            let Some(position) = self.outbox.find_unsent() else { return };
-            let position = self.find_passing_hold(position).unwrap_or(position);
+            let Some(position) = self.outbox.find_unsent().filter(|&position| !self.waits_for_peer_terms(position))
+            else {
+                return;
+            };
             let Some(submission) = self.outbox.get(position).map(|pending| pending.record.submission.clone()) else {
                 return;
             };
@@ -74,7 +80,7 @@ impl Replica {
     fn depends_on_proposals(&self, Submission { document, options }: &Submission) -> bool {
         let find_submission = |proposal: &Proposal| match proposal {
             Proposal::Document(position) => Some(&self.outbox.get(*position)?.record.submission),
-            Proposal::Reserve(_) | Proposal::RaisedLimit | Proposal::Note => None,
+            Proposal::Reserve(_) | Proposal::RaisedLimit | Proposal::Note | Proposal::SetOff => None,
         };
         let list_submissions = || self.proposals.values().filter_map(find_submission);
         let list_proposed = || list_submissions().map(|submission| &submission.document);
@@ -207,7 +213,7 @@ impl Replica {
                 authenticator: Authenticator([0; 16]),
             },
         };
-        let (rules, operation) = (self.get_entry_rules(false), Operation::Document(document.clone()));
+        let (rules, operation) = (self.get_entry_rules(), Operation::Document(document.clone()));
         let entry = Entry { booked_at: state.booked_at, origin, rules, operation };
         state.apply(&entry, history).map(drop)
     }

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 
 use super::history::StoredHistory;
-use super::rollback::ROLLBACK_NOTICE_VERSION;
 use super::sending::depends_on_log;
 use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
 use crate::{
@@ -75,7 +74,6 @@ impl Replica {
         let (stored, applied) = self.extend_tail(entry, effects)?;
         let stored = stored.clone();
         let debts_effect = self.is_synced().then(|| self.build_debts_effect(&stored.entry, applied));
-        self.check_overlap(&stored, applied, effects);
         self.require_sync(&stored.entry, effects);
         effects.write_entry(self.connection.link, stored);
         self.has_appended = true;
@@ -107,7 +105,7 @@ impl Replica {
         clocks: Clocks,
         effects: &mut dyn Effects,
     ) -> Result<(), Violation> {
-        if !matches!(operation, Operation::Document(_) | Operation::Reserve(_)) {
+        if !matches!(operation, Operation::Document(_) | Operation::Reserve(_) | Operation::Mature) {
             return Err("the follower proposed a settlement, or another entry that it may not propose".into());
         }
         if self.tail.len() >= MAX_TAIL_ENTRIES {
@@ -136,11 +134,7 @@ impl Replica {
 
     /// Sends the durable entries that the follower lacks, as far as the window allows. A batch that ends at the head
     /// of `signed` uses that signature.
-    pub(super) fn send_entries(
-        &mut self,
-        signed: Option<SignedHead>,
-        effects: &mut dyn Effects,
-    ) -> Result<(), Violation> {
+    pub(super) fn send_entries(&mut self, signed: Option<SignedHead>, effects: &mut dyn Effects) {
         let last_count = self.durable_head.entry_count.min(self.acknowledged_count + WINDOW_ENTRIES as u64);
         while self.sent_count < last_count {
             let first_sequence = self.sent_count + 1;
@@ -153,13 +147,11 @@ impl Replica {
             };
             let Some(head) = batch.last().map(StoredEntry::get_head) else { break };
             let entries = Vec::from_iter(batch.into_iter().map(|stored| stored.entry));
-            self.check_peer_release(&entries)?;
             self.sent_count = head.entry_count;
             let SignedHead { signature, .. } =
                 signed.filter(|signed| signed.head == head).unwrap_or_else(|| self.sign_head(head, effects));
             self.send_message(LedgerMessage::Entries { first_sequence, entries, signature }, effects);
         }
-        Ok(())
     }
 
     pub(super) fn handle_follower_head(
@@ -202,24 +194,21 @@ impl Replica {
             (self.record.peer_head, self.is_dirty) = (Some(signed), true);
         }
         if target.entry_count < confirmed.entry_count {
-            self.is_follower_rolled_back = true;
-            if self.record.ledger_version >= ROLLBACK_NOTICE_VERSION {
-                self.send_message(LedgerMessage::RolledBack(self.record.state.booked_at), effects);
-            }
+            self.send_rollback_notice(effects);
         }
         self.phase = Phase::CatchingUp;
         (self.sent_count, self.acknowledged_count) = (target.entry_count, target.entry_count);
         self.append_key_replacements(clocks, effects)?;
-        self.continue_catching_up(effects)
+        self.continue_catching_up(effects);
+        Ok(())
     }
 
-    fn continue_catching_up(&mut self, effects: &mut dyn Effects) -> Result<(), Violation> {
-        self.send_entries(None, effects)?;
+    fn continue_catching_up(&mut self, effects: &mut dyn Effects) {
+        self.send_entries(None, effects);
         if self.phase == Phase::CatchingUp && self.acknowledged_count == self.get_latest_state().head.entry_count {
             self.phase = Phase::Finishing;
             effects.emit_when_durable(LedgerEffect::Synced(self.connection));
         }
-        Ok(())
     }
 
     /// Confirms fetched entries, which carry this node's own signature. The follower wrote them, so they are final.
@@ -236,7 +225,7 @@ impl Replica {
                 self.drop_tail(effects);
             }
             if self.tail.is_empty() {
-                last_booked_at.take().into_iter().for_each(|time| self.mark_outdated_documents(time, clocks, effects));
+                last_booked_at.take().into_iter().for_each(|time| self.handle_lost_entries(time, clocks, effects));
                 self.restore_backdating(&entry);
                 self.append_entry(entry, effects)?;
             }
@@ -280,7 +269,8 @@ impl Replica {
             (self.record.peer_head, self.is_dirty) = (Some(signed), true);
             (0..new_count).for_each(|_| self.confirm_next_entry(clocks, effects));
         }
-        self.continue_catching_up(effects)
+        self.continue_catching_up(effects);
+        Ok(())
     }
 
     fn confirm_next_entry(&mut self, clocks: Clocks, effects: &mut dyn Effects) {

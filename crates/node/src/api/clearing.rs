@@ -102,7 +102,8 @@ async fn put_clearing(
     }
     if change.enabled.is_some() && state.contacts.get().unconfirmed_restore.is_some() {
         // The documents come first, so that no lift passes a hold among them.
-        state.engine.update(|node| node.pause_documents(0)).await;
+        let now = state.engine.read_time();
+        state.engine.update(move |node| node.leave_restored_mode(now)).await;
         state.contacts.update(|contacts| Ok::<_, ApiError>(contacts.unconfirmed_restore.take())).await?;
     }
     // The file is written on this thread, so no other request and no disconnect can come between the two steps.

@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use sinbrook_protocol::ledger::{CREDENTIAL_VERSION, Head, LedgerMessage, Side, SignedHead};
+use sinbrook_protocol::ledger::{Head, LedgerMessage, Side, SignedHead};
 use sinbrook_protocol::storage::{Write, WriteBatch};
 use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_protocol::{LinkId, Node, Signer, Time, TrustlineId};
@@ -24,7 +24,6 @@ use super::Engine;
 use crate::calendar::read_wall_clock;
 use crate::files::build_private_options;
 use crate::recovery::was_recovered;
-use crate::transport::{Control, Packet};
 
 const FILE_NAME: &str = "log-lengths";
 /// A record is a trustline's id and a length.
@@ -138,16 +137,6 @@ fn report_error(error: &io::Error) {
 }
 
 impl Engine {
-    /// As the sequencer, proves to the follower of `link` what it has signed, if `frame` tells it of lost entries.
-    pub(super) fn send_credential(&mut self, link: LinkId, frame: &Frame) {
-        let record = self.node.get_trustline(link).record;
-        if frame.messages.iter().any(|message| matches!(message, Message::Ledger(LedgerMessage::RolledBack(_))))
-            && let Some(credential) = record.peer_head.filter(|_| record.ledger_version >= CREDENTIAL_VERSION)
-        {
-            self.send_packet(link, &Packet::Control(Control::Credential(credential)));
-        }
-    }
-
     /// Takes a head of the log of `link` that its peer says this node has signed.
     pub(super) fn handle_credential(&mut self, link: LinkId, SignedHead { head, signature }: SignedHead) {
         let message = head.get_signed_message(self.node.get_trustline(link).id);

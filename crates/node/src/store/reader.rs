@@ -132,6 +132,7 @@ impl Reader {
                 trustlines: self.query_trustlines(overlay)?,
                 outbox: self.query_rows("SELECT * FROM outbox ORDER BY link, position", [], decode_queued)?,
                 lifts: self.query_lifts(overlay)?,
+                ..StoredState::default()
             })
         })
     }

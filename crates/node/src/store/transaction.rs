@@ -94,6 +94,7 @@ fn apply_write(connection: &Connection, write: &Write) -> rusqlite::Result<()> {
         Write::DismissRefusal(id) => {
             execute_statement(connection, "UPDATE refusals SET id = -id, identity = NULL WHERE id = ?", [id])
         }
+        Write::RestoredMode(_) => Ok(()),
         Write::Split(split) => execute_statement(
             connection,
             "REPLACE INTO splits VALUES (?, ?)",

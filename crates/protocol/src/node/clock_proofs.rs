@@ -52,10 +52,8 @@ impl Node {
     pub(super) fn send_hello(&mut self, now: Time, link: LinkId) {
         self.links[link.get_index()].next_proof_time = Time::default();
         self.renew_clock_proof(now, link);
-        let replica = &mut self.links[link.get_index()].replica;
-        replica.send_holds_and_hello(&mut self.effects);
-        // With a hold, the head waits for the sequencer's versions, which leave only with its first answer.
-        if replica.has_delayed_hold() || replica.is_set_off_paused {
+        // The sequencer's versions leave only with its first answer.
+        if !self.links[link.get_index()].replica.send_precedence_and_hello(&mut self.effects) {
             self.send_ping(link);
         }
     }

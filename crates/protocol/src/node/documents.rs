@@ -84,14 +84,6 @@ impl Node {
         }
     }
 
-    /// Calls [`Replica::pause_documents`](sinbrook_ledger::Replica::pause_documents) on every trustline.
-    pub fn pause_documents(&mut self, end: u64) {
-        for link in self.iter_links() {
-            self.links[link.get_index()].replica.pause_documents(end, &mut self.effects);
-            self.activate_link(link);
-        }
-    }
-
     /// Deletes the refusal to which the store gave `id`.
     pub fn dismiss_refusal(&mut self, id: i64) {
         self.effects.write(Write::DismissRefusal(id));

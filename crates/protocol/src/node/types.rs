@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use super::Duplicate;
-use crate::ledger::Side;
 pub use crate::ledger::{DocumentState, RequestId, SubmitError};
+use crate::ledger::{Side, SignedHead};
 use crate::storage::TrustlineRecord;
 use crate::wire::Frame;
 use crate::{Amount, LinkId, PublicKey, TrustlineId};
@@ -31,6 +31,10 @@ pub enum Output {
     Duplicate(LinkId, Duplicate),
     /// Answer a submitted barrier.
     Barrier(RequestId),
+    /// Pass this to [`Node::handle_credential`](super::Node::handle_credential) at the peer, ahead of the link's next frame.
+    Credential(LinkId, SignedHead),
+    /// The peer of the link has proved that this node's disk is old, so the node has entered restored mode.
+    DataLoss(LinkId),
 }
 
 /// Why a node closes a connection.

@@ -6,7 +6,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::{Document, DocumentKey, DocumentRecord, Operation, Position, Queue, Row, RowTable};
 use sinbrook_protocol::lift::{LiftRecord, Split};
-use sinbrook_protocol::storage::{Archive, OutboxRecord, Refusal, StoredEntry, StoredState, TrustlineRecord, Write};
+use sinbrook_protocol::storage::{
+    Archive, OutboxRecord, Refusal, RestoredMode, StoredEntry, StoredState, TrustlineRecord, Write,
+};
 use sinbrook_protocol::{LinkId, wire};
 
 /// The writes of one node that have been synced.
@@ -19,6 +21,7 @@ pub struct Disk {
     lifts: BTreeMap<LiftId, LiftRecord>,
     refusals: Vec<Refusal>,
     splits: BTreeMap<LiftId, Split>,
+    restored_mode: RestoredMode,
 }
 
 /// One trustline. Its entries are kept in their binary form, which takes a fraction of the memory.
@@ -69,6 +72,7 @@ impl Disk {
             trustlines: self.logs.iter().map(load_record).collect(),
             outbox: self.outbox.iter().map(|(&(link, position), record)| (link, position, record.clone())).collect(),
             lifts: self.lifts.iter().map(|(lift_id, record)| (*lift_id, record.clone())).collect(),
+            restored_mode: self.restored_mode,
         }
     }
 
@@ -89,6 +93,7 @@ impl Disk {
             Write::Lift(lift_id, None) => drop(self.lifts.remove(&lift_id)),
             Write::Refusal(refusal) => self.refusals.push(*refusal),
             Write::DismissRefusal(index) => drop(self.refusals.remove(index as usize)),
+            Write::RestoredMode(mode) => self.restored_mode = mode,
             Write::Split(split) => drop(self.splits.insert(split.lift_id, *split)),
         }
     }

@@ -38,6 +38,8 @@ pub(super) enum Input {
     /// The write with this number is durable.
     WriteDone(u64),
     SetClearing(bool),
+    /// The owner ends restored mode.
+    ConfirmRestore,
     SetKeyPolicy(TrustlineId, Box<KeyPolicy>),
     SetSyncTime(Duration),
     StepWallClock(i64),
@@ -57,6 +59,7 @@ pub(super) enum Payload {
     Accept(InstanceId),
     Refuse(Box<DuplicateProof>),
     Frame(Frame),
+    Credential(Box<SignedHead>),
     Close,
 }
 

@@ -124,7 +124,6 @@ fn old_disk_with_a_refusal_catches_up_after_an_empty_one_has_saved_that_document
 }
 
 #[test]
-#[should_panic(expected = "bug 142")]
 fn old_disk_with_a_refusal_catches_up_although_its_clock_was_ahead() {
     assert_eq!(restore_refusal_of_saved_document(30 * MINUTE), None, "bug 142: the trustline has stopped");
 }
@@ -316,14 +315,13 @@ fn queued_payment_of_an_earlier_kind_ends_no_announcement_that_it_does_not_name(
 fn restart_paused(simulation: &mut Simulation, firm: u32) {
     simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), SECOND);
     simulation.run_for(2 * SECOND);
-    simulation.update_node(firm, |node| node.pause_documents(u64::MAX));
+    let now = simulation.get_time();
+    simulation.update_node(firm, |node| node.enter_restored_mode(now));
     simulation.run_for(2 * MINUTE);
 }
 
 fn confirm_restore(simulation: &mut Simulation, firm: u32) {
-    simulation.update_node(firm, |node| node.pause_documents(0));
-    // The simulator gives the node a turn only with an input.
-    simulation.switch_clearing(false);
+    simulation.confirm_restore(firm);
     simulation.run_for(MINUTE);
 }
 

@@ -167,7 +167,7 @@ fn sequencer_cannot_roll_back_or_skip_its_signature() {
     let attack = Attack::new(Side::Sequencer);
     let entry = attack.build_entry(Origin::Sequencer, Operation::Document(build_invoice("2", Amount(1))));
     let fork = attack.build_batch(attack.read_log()[2].get_head(), vec![entry.clone()]);
-    attack.assert_refused(fork, "after entry 4");
+    attack.assert_refused(fork, "after entry 5");
 
     let attack = Attack::new(Side::Sequencer);
     let signature = attack.sign_head(attack.get_head()).signature;
@@ -213,7 +213,7 @@ fn sequencer_cannot_send_entries_faster_than_the_followers_disk_takes_them() {
 #[test]
 fn follower_cannot_acknowledge_what_was_not_sent_or_propose_a_settlement() {
     let attack = Attack::new(Side::Follower);
-    let head = attack.sign_head(Head { entry_count: 5, ..attack.get_head() });
+    let head = attack.sign_head(Head { entry_count: 6, ..attack.get_head() });
     attack.assert_refused(Message::Ledger(LedgerMessage::Acknowledge(head)), "was not sent");
 
     let (lift_id, authenticator) = (SECRET.get_lift_id(), Authenticator([0; 16]));
@@ -238,7 +238,7 @@ fn follower_cannot_replace_its_stored_signature_by_announcing_a_longer_log() {
     let mut attack = Attack::new(Side::Follower);
     let (attacker, victim) = (attack.attacker, attack.victim);
     let expected = attack.sign_head(attack.get_head());
-    let announced = attack.sign_head(Head { entry_count: 5, ..attack.get_head() });
+    let announced = attack.sign_head(Head { entry_count: 6, ..attack.get_head() });
     let announce = move |_, _, _, frame: &mut Frame| {
         for message in &mut frame.messages {
             if let Message::Ledger(LedgerMessage::Hello(head)) = message {
@@ -407,8 +407,8 @@ fn neighbour_cannot_feed_a_forged_history_to_an_empty_disk() {
         let forge = move |_, direction, _, frame: &mut Frame| {
             for message in frame.messages.iter_mut().filter(|_| direction == Direction::Outgoing) {
                 if let Message::Ledger(LedgerMessage::Entries { entries, signature, .. }) = message {
-                    // The last entry is the victim's invoice.
-                    set_invoice_amount(entries.last_mut().unwrap(), Amount(1));
+                    // The victim's invoice precedes the set-off.
+                    set_invoice_amount(&mut entries[3], Amount(1));
                     let head =
                         entries.iter().fold(Head::from_trustline(trustline), |head, next| head.chain_entry(next));
                     *signature = signer.sign(&head.get_signed_message(trustline));
@@ -425,32 +425,21 @@ fn neighbour_cannot_feed_a_forged_history_to_an_empty_disk() {
 }
 
 #[test]
-fn neighbour_can_hold_only_the_quota_of_reservations_of_its_ledger_version() {
-    for (version, quota) in [(2, 64), (3, 512)] {
-        let mut attack = Attack::new(Side::Follower);
-        let offer_version = move |_, _, _, frame: &mut Frame| {
-            if let Some(Message::Hello(versions)) = frame.messages.first_mut() {
-                versions.ledger = 2..=version;
-            }
-        };
-        attack.simulation.set_interceptor(attack.attacker, Some(Box::new(offer_version)));
-        attack.simulation.start_fault(FaultKind::ResetConnection(attack.attacker, attack.victim), SECOND);
-        attack.simulation.run_until_idle(REST_TIMEOUT);
-        // The attacker's own node never learns of the reservations, so it gives no verdict.
-        let authenticator = Authenticator([0; 16]);
-        let propose = |index: u16| {
-            let operation =
-                attack.build_reserve(Secret(std::array::from_fn(|at| index.to_le_bytes()[at % 2])), Amount(1));
-            Message::Ledger(LedgerMessage::Propose {
-                nonce: attack.get_next_nonce() + u64::from(index),
-                authenticator,
-                operation,
-            })
-        };
-        attack.send_messages((0..700).map(propose).collect());
-        attack.simulation.run_for(SECOND);
-        assert_eq!(attack.read_log().len(), 4 + quota);
-    }
+fn neighbour_can_hold_only_the_quota_of_reservations() {
+    let mut attack = Attack::new(Side::Follower);
+    // The attacker's own node never learns of the reservations, so it gives no verdict.
+    let authenticator = Authenticator([0; 16]);
+    let propose = |index: u16| {
+        let operation = attack.build_reserve(Secret(std::array::from_fn(|at| index.to_le_bytes()[at % 2])), Amount(1));
+        Message::Ledger(LedgerMessage::Propose {
+            nonce: attack.get_next_nonce() + u64::from(index),
+            authenticator,
+            operation,
+        })
+    };
+    attack.send_messages((0..700).map(propose).collect());
+    attack.simulation.run_for(SECOND);
+    assert_eq!(attack.read_log().len(), 5 + 512);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, Setting, Side};
 use sinbrook_testnet::simulator::{CrashKind, FaultKind, Simulation, build_invoice};
 
-use crate::support::{DAY, DEBT, HOUR, MINUTE, SAVED, SECOND, SimulationExt, build_pair, offer_ledger_version_3};
+use crate::support::{DAY, DEBT, HOUR, MINUTE, SAVED, SECOND, SimulationExt, build_pair};
 
 /// Returns a pair with a delay of 48 hours, whose first firm has `side` and restarts with a clock that is off by
 /// `error_hours`.
@@ -85,18 +85,6 @@ fn clock_that_was_far_ahead_pauses_set_offs_for_at_most_one_delay() {
     step_clock(&mut simulation, pair[0], -10_000);
     simulation.run_for(49 * HOUR);
     assert_eq!(sum_open_claims(&simulation, pair), Amount::ZERO);
-}
-
-#[test]
-#[should_panic(expected = "bug 225")]
-fn credit_ends_no_delay_early_with_a_follower_of_ledger_version_3() {
-    let (mut simulation, pair) = build_delayed_pair(Side::Follower, -72);
-    offer_ledger_version_3(&mut simulation, pair[0]);
-    step_clock(&mut simulation, pair[0], 0);
-    correct_clock_after_invoices(&mut simulation, pair, -72);
-    assert!(has_open_claims(&simulation, pair));
-    credit_invoices(&mut simulation, pair);
-    assert!(has_open_claims(&simulation, pair), "bug 225: the invoices are set off after 47 of 48 hours");
 }
 
 #[test]

@@ -116,18 +116,6 @@ pub fn build_pair(side: Side) -> (Simulation, u32, u32) {
     (simulation, firm, 1 - firm)
 }
 
-/// Makes the next connections of `firm` agree on the ledger version of release 0.3.0.
-pub fn offer_ledger_version_3(simulation: &mut Simulation, firm: u32) {
-    let offer_version_3 = |_, _: Direction, _, frame: &mut Frame| {
-        for message in &mut frame.messages {
-            if let Message::Hello(versions) = message {
-                versions.ledger = 2..=3;
-            }
-        }
-    };
-    simulation.set_interceptor(firm, Some(Box::new(offer_version_3)));
-}
-
 /// Opens a trustline from each of `firms` to the next, and back to the first, on which the next firm owes [`DEBT`].
 pub fn add_loop(simulation: &mut Simulation, firms: &[u32]) {
     for (&creditor, &debtor) in firms.iter().zip(firms.iter().cycle().skip(1)) {

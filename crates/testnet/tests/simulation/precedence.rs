@@ -1,18 +1,12 @@
-//! No bilateral set-off passes a hold that is still in an outbox.
+//! No set-off passes a queued hold, and no document of the peer passes a queued change of terms.
 
 use std::time::Duration;
 
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{
-    Document, DocumentBody, DocumentKind, EntryRules, HoldReason, Operation, Setting, Side,
-};
-use sinbrook_protocol::storage::StoredEntry;
-use sinbrook_protocol::wire::Message;
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason, Setting, Side};
 use sinbrook_testnet::simulator::{CrashKind, FaultKind, Options, Simulation, build_invoice};
 
-use crate::support::{
-    DEBT, HOUR, MINUTE, QUEUED, Ring, SAVED, SECOND, SimulationExt, build_pair, offer_ledger_version_3,
-};
+use crate::support::{DEBT, HOUR, LIMIT, MINUTE, QUEUED, Ring, SAVED, SECOND, SimulationExt, build_pair};
 
 const REASONS: [HoldReason; 4] =
     [HoldReason::Dispute, HoldReason::Payment, HoldReason::Receivable, HoldReason::Unreconciled];
@@ -38,20 +32,7 @@ fn get_state(simulation: &Simulation, [creditor, debtor]: [u32; 2]) -> (Amount, 
 
 /// Returns a pair that is disconnected for two more minutes, with the invoice "A" and a queued opposite one.
 fn build_absent_pair(side: Side) -> (Simulation, [u32; 2]) {
-    disconnect_pair(build_pair(side))
-}
-
-/// Does the same with the rules of ledger version 3.
-fn build_absent_pair_of_version_3(side: Side) -> (Simulation, [u32; 2]) {
     let (mut simulation, creditor, debtor) = build_pair(side);
-    offer_ledger_version_3(&mut simulation, creditor);
-    simulation.start_fault(FaultKind::ResetConnection(creditor, debtor), Duration::ZERO);
-    simulation.run_for(MINUTE);
-    assert_eq!(simulation.get_view(debtor, creditor).record.ledger_version, 3);
-    disconnect_pair((simulation, creditor, debtor))
-}
-
-fn disconnect_pair((mut simulation, creditor, debtor): (Simulation, u32, u32)) -> (Simulation, [u32; 2]) {
     assert_eq!(simulation.post_document(creditor, debtor, build_invoice("A", DEBT)), SAVED);
     simulation.start_fault(FaultKind::CutLink(creditor, debtor), 5 * MINUTE);
     simulation.run_for(3 * MINUTE);
@@ -70,34 +51,6 @@ fn queued_hold_is_saved_in_full_although_an_opposite_invoice_was_queued_first() 
             }
             simulation.assert_promises(&[]);
             assert_eq!(get_state(&simulation, pair), (Amount(7_000), false), "{side:?} {reason:?}");
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "bug 204")]
-fn queued_hold_is_saved_in_full_with_a_sequencer_of_ledger_version_3() {
-    let (mut simulation, pair) = build_absent_pair_of_version_3(Side::Follower);
-    queue_hold(&mut simulation, pair, HoldReason::Receivable, "A", DEBT);
-    simulation.assert_promises(&[]);
-    assert_eq!(simulation.get_view(pair[0], pair[1]).record.ledger_version, 3);
-    assert_eq!(get_state(&simulation, pair), (DEBT, false), "bug 204: the opposite invoice has paid the held one");
-}
-
-#[test]
-fn queued_hold_precedes_the_earlier_invoices_of_its_issuer_with_a_peer_of_ledger_version_3() {
-    for (side, reason) in
-        Side::ALL.into_iter().flat_map(|side| [HoldReason::Dispute, HoldReason::Payment].map(|reason| (side, reason)))
-    {
-        for (invoice, expected_amount) in [("A", Amount(7_000)), ("unknown", Amount::ZERO)] {
-            let (mut simulation, pair @ [creditor, debtor]) = build_absent_pair_of_version_3(side);
-            simulation.start_fault(FaultKind::Crash(debtor, CrashKind::Kill), SECOND);
-            simulation.run_for(10 * SECOND);
-            assert_eq!(simulation.post_document(debtor, creditor, build_invoice("Y", Amount(100))), QUEUED);
-            queue_hold(&mut simulation, pair, reason, invoice, Amount(7_000));
-            simulation.assert_promises(&[]);
-            assert_eq!(simulation.get_debt(creditor, debtor), Amount(100));
-            assert_eq!(get_state(&simulation, pair).0, expected_amount, "bug 204: {side:?} {reason:?}");
         }
     }
 }
@@ -268,16 +221,9 @@ fn build_receivable_hold() -> Document {
 /// Posts a hold on the invoice "A" of [`build_slow_pair`]. Returns whether it is answered as queued, and a later entry then
 /// sets that invoice off.
 fn is_queued_hold_passed(simulation: &mut Simulation, [follower, sequencer]: [u32; 2]) -> bool {
+    // A set-off that the follower has proposed by now is concurrent with the hold.
+    let is_concurrent = simulation.get_view(follower, sequencer).record.state.get_debt(Side::Follower) == Amount::ZERO;
     let reply = simulation.post_document(follower, sequencer, build_receivable_hold());
-    // A set-off that the sequencer has appended by now is concurrent with the hold.
-    let link = simulation.get_link(sequencer, follower).unwrap();
-    let is_final = |stored: StoredEntry| match stored.entry.operation {
-        Operation::Document(document) => {
-            document.number == "X" && stored.entry.rules == EntryRules::Version4 { is_set_off_deferred: false }
-        }
-        operation => operation == Operation::Mature,
-    };
-    let is_concurrent = simulation.get_disk(sequencer).read_entries(link, 1).any(is_final);
     simulation.run_for(MINUTE);
     simulation.set_extra_delay([follower, sequencer], Duration::ZERO);
     simulation.assert_promises(&[]);
@@ -285,16 +231,7 @@ fn is_queued_hold_passed(simulation: &mut Simulation, [follower, sequencer]: [u3
 }
 
 #[test]
-fn no_set_off_passes_a_hold_that_is_queued_while_late_pongs_are_in_flight() {
-    for tenth_count in (0..150).step_by(3) {
-        let (mut simulation, pair) = build_slow_pair(2.8);
-        simulation.run_for(tenth_count * SECOND / 10);
-        assert!(!is_queued_hold_passed(&mut simulation, pair), "after {tenth_count} tenths of a second");
-    }
-}
-
-#[test]
-fn no_set_off_passes_a_hold_that_is_queued_after_a_failure_during_a_lease() {
+fn no_set_off_passes_a_hold_that_is_queued_on_a_slow_link() {
     for (fault_index, tenth_count) in (0..4).flat_map(|index| (0..300).step_by(4).map(move |count| (index, count))) {
         let (mut simulation, pair @ [follower, sequencer]) = build_slow_pair(2.8);
         simulation.run_for(tenth_count * SECOND / 10);
@@ -336,25 +273,6 @@ fn set_offs_and_maturity_continue_on_a_link_whose_round_trip_is_always_over_two_
 }
 
 #[test]
-fn repeated_leases_delay_a_hold_once_and_no_invoice() {
-    let (mut simulation, follower, sequencer) = build_pair(Side::Follower);
-    assert_eq!(simulation.post_document(follower, sequencer, build_invoice("A", DEBT)), SAVED);
-    simulation.withhold_messages(follower, |_, message| matches!(message, Message::Ledger(_)));
-    let request_lease = |simulation: &mut Simulation| {
-        let messages = vec![Message::HoldLease { duration_ms: u32::MAX }];
-        simulation.inject_messages(simulation.get_time(), sequencer, follower, messages);
-        simulation.run_for(SECOND);
-    };
-    request_lease(&mut simulation);
-    let indexes = [build_receivable_hold(), build_invoice("B", Amount(100))]
-        .map(|document| simulation.submit(simulation.get_time(), follower, sequencer, document));
-    for (seconds, expected) in [(3, [false, true]), (20, [true, true])] {
-        (0..seconds).for_each(|_| request_lease(&mut simulation));
-        assert_eq!(indexes.map(|index| simulation.get_submissions(follower)[index].reply == QUEUED), expected);
-    }
-}
-
-#[test]
 fn waiting_payment_keeps_new_lifts_from_its_debt() {
     const NEW_DEBT: Amount = Amount(2_000);
     for seed in 0..4 {
@@ -391,16 +309,46 @@ fn deferred_set_off_does_not_wait_for_a_clock_that_has_stepped_back() {
     assert_eq!(get_state(&simulation, pair), (Amount::ZERO, false));
 }
 
+fn build_limit(limit: Amount) -> Document {
+    Document { number: "limit".into(), body: DocumentBody::Amend(vec![Setting::AcceptedLimit(limit)]) }
+}
+
+/// Queues each of `documents` at its firm, a second apart, while the link is cut, and reconnects.
+fn queue_documents(simulation: &mut Simulation, documents: impl IntoIterator<Item = (u32, Document)>) {
+    simulation.start_fault(FaultKind::CutLink(0, 1), HOUR);
+    simulation.start_fault(FaultKind::ResetConnection(0, 1), Duration::ZERO);
+    for (firm, document) in documents {
+        simulation.run_for(SECOND);
+        assert_eq!(simulation.post_document(firm, 1 - firm, document), QUEUED);
+    }
+    simulation.assert_promises(&[]);
+}
+
 #[test]
-fn finishes_the_second_review_beside_steady_invoices() {
-    let (mut simulation, creditor, debtor) = build_pair(Side::Sequencer);
-    let id = simulation.get_view(creditor, debtor).id;
-    let link = simulation.get_node(creditor).unwrap().find_link(id).unwrap();
-    simulation.update_node(creditor, |node| node.enable_hold_reviews([id].into()));
-    for (number, is_due) in [("A", true), ("B", false)] {
-        let start = simulation.get_node(creditor).unwrap().get_hold_review_start(link);
-        assert_eq!(simulation.post_document(creditor, debtor, build_invoice(number, Amount(100))), SAVED);
-        simulation.update_node(creditor, |node| node.finish_hold_review(link, start, true));
-        assert_eq!(simulation.get_node(creditor).unwrap().is_hold_review_due(link), is_due, "bug 2202: {number}");
+fn queued_change_of_terms_precedes_the_queued_invoices_of_the_peer() {
+    let close = Document { number: "close".into(), body: DocumentBody::Close };
+    let cases = [(build_limit(Amount(250)), Amount(200)), (close, Amount::ZERO), (build_limit(LIMIT), Amount(500))];
+    for (side, (change, expected_debt)) in Side::ALL.into_iter().flat_map(|side| cases.clone().map(|case| (side, case)))
+    {
+        // More own invoices than one window precede the change.
+        for own_count in [0, 1_100] {
+            let (mut simulation, debtor, creditor) = build_pair(side);
+            let own_invoices = (0..own_count).map(|index| (debtor, build_invoice(index, Amount(1))));
+            let invoices = (0..5).map(|index| (creditor, build_invoice(index, Amount(100))));
+            queue_documents(&mut simulation, invoices.chain(own_invoices).chain([(debtor, change.clone())]));
+            let expected_debt =
+                if own_count > 0 && change.body != DocumentBody::Close { Amount(500) } else { expected_debt };
+            assert_eq!(simulation.get_debt(debtor, creditor), expected_debt - Amount(own_count), "{side:?} {change:?}");
+        }
+    }
+}
+
+#[test]
+fn earlier_of_two_queued_changes_of_terms_precedes_the_later_invoices() {
+    for side in Side::ALL {
+        let (mut simulation, first, second) = build_pair(side);
+        let list_documents = |firm, amount| [(firm, build_invoice("A", amount)), (firm, build_limit(Amount::ZERO))];
+        queue_documents(&mut simulation, [list_documents(first, Amount(100)), list_documents(second, DEBT)].concat());
+        assert_eq!(simulation.get_debt(second, first), Amount(100), "{side:?}");
     }
 }

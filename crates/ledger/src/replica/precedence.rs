@@ -1,0 +1,142 @@
+//! Keeps entries from passing a queued document that restricts them.
+//!
+//! | Queued at either end | Precedes |
+//! |---|---|
+//! | A *hold*: any document that takes debt out of set-offs | New reservations and `SetOff` entries |
+//! | A *change of terms*: limits, set-off terms or a closure | The other end's documents |
+//!
+//! Each end enforces this for what it issues, and tells the other in a [`Precedence`] what that end cannot know.
+
+use serde::{Deserialize, Serialize};
+
+use super::outbox::PendingDocument;
+use super::sending::depends_on_log;
+use super::{Phase, Replica};
+use crate::{Document, DocumentBody, Effects, LedgerMessage, SetOffTerms, Setting, Side, Sides};
+
+/// What one end has queued that the other end's entries must follow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Precedence {
+    /// The sender is the sequencer, and refuses a `SetOff`. A follower proposes none while it has a hold.
+    pub refuses_set_off: bool,
+    /// The outbox position of the sender's first change of terms. Of two changes, the lower position goes first.
+    pub terms_change_position: Option<u64>,
+}
+
+/// The reports of the current connection.
+#[derive(Debug, Default)]
+pub(super) struct PrecedenceExchange {
+    sent: Precedence,
+    pub received: Precedence,
+    /// The ledger version is agreed, so this end knows which report the peer can decode.
+    pub has_version: bool,
+    /// The follower's [`LedgerMessage::Hello`] waits for that, because the sequencer may append as soon as it has it.
+    is_hello_delayed: bool,
+}
+
+/// What a pending document restricts. The outbox indexes it, so that no check scans the invoices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Restriction {
+    Hold,
+    TermsChange,
+}
+
+impl Restriction {
+    pub const ALL: [Self; 2] = [Self::Hold, Self::TermsChange];
+
+    pub fn applies_to(self, document: &Document) -> bool {
+        let settings = document.get_settings();
+        match self {
+            Self::Hold => depends_on_log(document) || settings.iter().any(restricts_set_offs),
+            Self::TermsChange => {
+                document.body == DocumentBody::Close || settings.iter().any(|setting| !setting.is_open_or_profile())
+            }
+        }
+    }
+}
+
+fn restricts_set_offs(setting: &Setting) -> bool {
+    let defaults = SetOffTerms::default().to_settings();
+    defaults
+        .iter()
+        .any(|default| std::mem::discriminant(default) == std::mem::discriminant(setting) && default != setting)
+}
+
+impl PendingDocument {
+    /// Returns whether this is a hold that was not saved at once. Any other is concurrent with a set-off.
+    pub fn is_delayed_hold(&self) -> bool {
+        (self.is_stored || self.was_blocked) && Restriction::Hold.applies_to(self.get_document())
+    }
+}
+
+impl Replica {
+    /// Returns whether a hold of this node is blocked or queued.
+    pub fn has_delayed_hold(&self) -> bool {
+        self.outbox.list_restrictions(Restriction::Hold, 0).any(|(_, pending)| pending.is_delayed_hold())
+    }
+
+    /// Returns whether the peer's release lacks the explicit set-off, so that it cannot wait for this node's holds.
+    pub fn needs_peer_upgrade(&self) -> bool {
+        self.record.ledger_version < super::SET_OFF_VERSION
+    }
+
+    /// Returns whether this end allows no new reservation and no `SetOff`. The node must then keep the trustline out of
+    /// clearing, because loop detection does not know the cause.
+    pub fn is_clearing_paused(&self) -> bool {
+        self.is_restored || self.is_set_off_paused || self.needs_peer_upgrade() || self.has_delayed_hold()
+    }
+
+    /// Returns the position of the first change of terms from `start` on that is queued, and can be sent.
+    fn find_terms_change(&self, start: u64) -> Option<u64> {
+        // An invoice waits for an opening anyway.
+        let has_opened = self.record.state.parties[self.side].has_opened();
+        let mut changes = self.outbox.list_restrictions(Restriction::TermsChange, start).filter(|_| has_opened);
+        let is_ready = |pending: &PendingDocument| pending.is_stored && !pending.is_paused && !pending.is_blocked;
+        changes.find(|(_, pending)| is_ready(pending)).map(|(position, _)| position)
+    }
+
+    /// Returns whether the document at `position`, which is the next to be sent, must follow a change of the peer's terms.
+    /// It need not if it is a change itself, or precedes one that is older than the peer's. So one end can always proceed.
+    pub(super) fn waits_for_peer_terms(&self, position: u64) -> bool {
+        let Some(peer_position) = self.precedence.received.terms_change_position else { return false };
+        self.find_terms_change(position).is_none_or(|own_position| {
+            own_position != position && (own_position, self.side) > (peer_position, self.side.get_opposite())
+        })
+    }
+
+    fn build_precedence(&self) -> Precedence {
+        Precedence {
+            refuses_set_off: self.side == Side::Sequencer && self.is_clearing_paused(),
+            terms_change_position: self.find_terms_change(0),
+        }
+    }
+
+    /// Completes [`LedgerEffect::SendHello`](crate::LedgerEffect::SendHello). Returns `false` if the follower needs the
+    /// sequencer's versions first. [`Self::report_precedence`] then sends its head.
+    pub fn send_precedence_and_hello(&mut self, effects: &mut dyn Effects) -> bool {
+        let may_have_report = !self.has_version_7_log() || self.build_precedence() != Precedence::default();
+        self.precedence.is_hello_delayed = may_have_report && !self.precedence.has_version;
+        if self.precedence.is_hello_delayed {
+            return false;
+        }
+        if self.precedence.has_version && self.needs_peer_upgrade() {
+            // A sequencer of 0.4.0 then defers every set-off, and refuses every reservation.
+            self.send_message(LedgerMessage::WaitingHolds(Sides([true; 2])), effects);
+        }
+        self.report_precedence(effects);
+        self.send_hello(effects);
+        true
+    }
+
+    /// Tells the peer if this end's [`Precedence`] has changed. It must precede [`Self::send_documents`].
+    pub fn report_precedence(&mut self, effects: &mut dyn Effects) {
+        if self.precedence.is_hello_delayed {
+            self.send_precedence_and_hello(effects);
+        } else if self.phase != Phase::Disconnected && self.precedence.has_version && !self.needs_peer_upgrade() {
+            let precedence = self.build_precedence();
+            if std::mem::replace(&mut self.precedence.sent, precedence) != precedence {
+                self.send_message(LedgerMessage::Precedence(precedence), effects);
+            }
+        }
+    }
+}
