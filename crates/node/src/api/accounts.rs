@@ -89,6 +89,8 @@ async fn put_account_code(
     let set_code = move |contacts: &mut Contacts| {
         let waiting = contacts.acceptances.iter_mut().filter(|(key, _)| TrustlineId::from_keys(own_key, **key) == id);
         waiting.for_each(|(_, acceptance)| acceptance.account_code = None);
+        let check_code = |code: &String| contacts.check_promised_code(code, own_key, id);
+        request.account_code.iter().try_for_each(check_code).map_err(ApiError::invalid)?;
         contacts.set_account_code(id, request.account_code.clone()).map_err(ApiError::invalid)?;
         Ok(Json(request))
     };

@@ -29,6 +29,7 @@ pub use self::invitation::{Extension, Invitation};
 pub use self::keys::{Block, PeerKeys};
 pub(crate) use self::offers::OPEN_OFFERS_FILE_NAME;
 pub use self::records::{Acceptance, IssuedInvitation, OmittedLimits};
+use crate::calendar::read_wall_clock;
 use crate::config::ConfigError;
 use crate::files::{attach_path, write_private_file};
 
@@ -180,6 +181,45 @@ impl Contacts {
         }
     }
 
+    /// Fails if an open invitation has `account_code`, or a waiting acceptance of a trustline other than `owner`.
+    pub fn check_promised_code(
+        &self,
+        account_code: &str,
+        own_key: PublicKey,
+        owner: TrustlineId,
+    ) -> Result<(), String> {
+        let is_match = |issued: &&IssuedInvitation| {
+            issued.is_open(read_wall_clock()) && is_same_code(&issued.account_code, account_code)
+        };
+        if let Some(IssuedInvitation { label, .. }) = self.invitations.values().find(is_match) {
+            let recipient = label.as_ref().map(|label| format!(" for {label:?}")).unwrap_or_default();
+            return Err(format!(
+                "account_code {account_code:?} belongs to an open invitation{recipient}; revoke that first, or use \
+                 another code"
+            ));
+        }
+        self.check_waiting_code(account_code, |inviter_key| TrustlineId::from_keys(own_key, inviter_key) == owner)
+    }
+
+    /// Fails if a waiting acceptance has `account_code`, unless `is_owner` holds for the key of its inviter.
+    pub(crate) fn check_waiting_code(
+        &self,
+        account_code: &str,
+        is_owner: impl Fn(PublicKey) -> bool,
+    ) -> Result<(), String> {
+        let is_match = |Acceptance { invitation, account_code: code, .. }: &&Acceptance| {
+            read_wall_clock() < invitation.expires_at
+                && is_same_code(code, account_code)
+                && !is_owner(invitation.inviter_key)
+        };
+        self.acceptances.values().find(is_match).map_or(Ok(()), |acceptance| {
+            let name = &acceptance.invitation.profile.name;
+            Err(format!(
+                "account_code {account_code:?} belongs to the accepted invitation of {name:?}; use another code"
+            ))
+        })
+    }
+
     /// Gives `account_code` to `trustline`, or removes its code.
     pub fn set_account_code(&mut self, trustline: TrustlineId, account_code: Option<String>) -> Result<(), String> {
         account_code.iter().try_for_each(|code| self.check_account_code(code, Some(trustline)))?;
@@ -191,6 +231,10 @@ impl Contacts {
         }
         Ok(())
     }
+}
+
+fn is_same_code(code: &Option<String>, other: &str) -> bool {
+    code.as_deref().is_some_and(|code| is_equal_ignoring_case(code, other))
 }
 
 /// Checks a short text that a user gave for `field`.

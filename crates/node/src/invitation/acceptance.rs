@@ -67,7 +67,7 @@ impl Invitations {
 
     /// As the invited firm, checks the invitation and this firm's own choices.
     async fn check_acceptance(&self, acceptance: &Acceptance) -> Result<(), InvitationError> {
-        let Acceptance { invitation, terms, account_code, .. } = acceptance;
+        let Acceptance { invitation, terms, .. } = acceptance;
         self.check_invitation(invitation)?;
         if !has_acceptance(&self.contacts.get(), invitation)
             && self.is_logged(invitation, invitation.inviter_key, self.own_key).await
@@ -76,17 +76,20 @@ impl Invitations {
         }
         let document =
             invitation.build_open_document(self.profile.clone(), *terms, self.contacts.get().default_set_off);
-        document.validate().map_err(|rejection| InvitationError::Invalid(rejection.to_string()))?;
-        let owner = Some(TrustlineId::from_keys(self.own_key, invitation.inviter_key));
-        let check_code = |code: &String| self.contacts.get().check_account_code(code, owner);
-        account_code.iter().try_for_each(check_code).map_err(InvitationError::Invalid)
+        document.validate().map_err(|rejection| InvitationError::Invalid(rejection.to_string()))
     }
 
     /// As the invited firm, checks `acceptance`, and keeps it until the inviter has answered. Returns the one that it
     /// replaces.
     pub(crate) async fn store_acceptance(&self, acceptance: Acceptance) -> Result<Option<Acceptance>, InvitationError> {
         self.check_acceptance(&acceptance).await?;
+        let own_key = self.own_key;
         let store = move |contacts: &mut Contacts| {
+            let owner = TrustlineId::from_keys(own_key, acceptance.invitation.inviter_key);
+            if let Some(code) = &acceptance.account_code {
+                contacts.check_account_code(code, Some(owner)).map_err(InvitationError::Invalid)?;
+                contacts.check_promised_code(code, own_key, owner).map_err(InvitationError::Invalid)?;
+            }
             contacts.acceptances.retain(|_, other| check_expiry(&other.invitation).is_ok());
             let last_created_at = contacts.invitations.values().map(|issued| issued.created_at).max();
             let acceptance = Acceptance { last_created_at: last_created_at.unwrap_or_default(), ..acceptance };

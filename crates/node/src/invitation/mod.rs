@@ -271,6 +271,7 @@ fn validate_issued(contacts: &Contacts, issued: &IssuedInvitation, now: Time) ->
     issued.label.iter().try_for_each(|label| validate_label("label", label))?;
     issued.request_id.iter().try_for_each(|id| validate_label("request_id", id))?;
     issued.account_code.iter().try_for_each(|code| contacts.check_account_code(code, None))?;
+    issued.account_code.iter().try_for_each(|code| contacts.check_waiting_code(code, |_| false))?;
     issued.invitation.validate()
 }
 

@@ -286,3 +286,22 @@ fn preview_shows_zero_for_a_limit_that_the_invitation_ends() {
     let view = mill.get_trustline(trustline).unwrap();
     assert_eq!((view.receivable_limit, view.payable_limit), (Amount::ZERO, Amount(500_000)));
 }
+
+#[test]
+fn promised_account_code_goes_to_no_other_firm() {
+    let [mill, bakery, mut farm, cafe] = ["Mill", "Bakery", "Farm", "Cafe"].map(TestNode::launch);
+    open_trustline(&mill, &bakery);
+    let invitation = create_invitation(&mill, &["--account-code", "C-1"]);
+    let farm_invitation =
+        create_invitation(&farm, &["--peer-address", &mill.config.advertised_address.clone().unwrap()]);
+    let cafe_invitation = create_invitation(&cafe, &[]);
+    farm.stop(Signal::TERM);
+    assert_eq!(send_acceptance(&mill, &farm_invitation).unwrap()["state"], "waiting");
+    for (code, cause) in [("c-1", "an open invitation"), ("s-7", "the accepted invitation of \"Farm\"")] {
+        assert!(mill.run_failing(&["account", "Bakery", code]).contains(cause));
+        assert!(mill.run_failing(&["accept", &cafe_invitation, "--yes", "--account-code", code]).contains(cause));
+    }
+    assert!(mill.run_failing(&["invite", "--account-code", "S-7"]).contains("Farm"));
+    send_acceptance(&cafe, &invitation).unwrap();
+    assert_eq!(mill.get_trustline(check_trustline(&mill, &cafe)).unwrap().account_code.unwrap(), "C-1");
+}
