@@ -87,3 +87,18 @@ Once debtors kept the plan of a failed link, seeds 11 to 14 gave 99.79%, 99.09%,
 
 A relay that was asked for 3,020 trustlines carried 3,000 in 29 MB, and the other 20 showed `relay_full`. On a node with
 3,000 trustlines, `GET /v1/addresses` took under 1 ms, a new address 4 to 7 ms, and a page of 1,000 connections 12 to 22 ms.
+
+## Host names, and the share of one partner
+
+A callback resolved the relay's name again, and then tried its addresses in turn for 3 s each, while the relay waits 5 s. A name's later addresses
+were skipped once any TCP connection had succeeded.
+
+| Option | Result |
+|---|---|
+| A longer wait at the relay | Not built. Any constant loses to a slower resolver, and waiting callers hold sockets |
+| A cache of lookups with a lifetime | Not built. It fails at each expiry, and keeps a stale first address |
+| Race whole handshakes over the addresses, with the last successful one ahead of the lookup (chosen) | Callbacks pass with a resolver that never answers, and a stranger at the first address is passed. One function now staggers both a peer's addresses and a name's |
+
+A relay gave each partner 500 sessions, so a firm with 900 could not lose one of its two relays. A higher constant would let two partners fill the relay.
+A partner may now have as many sessions as the relay has free, as switches share their buffers: the first four partners get 1,500, 750, 500 and 250.
+The cost is that four greedy partners fill a relay instead of six. Only the quota's unit test covers this; the network of 900 firms was not run.
