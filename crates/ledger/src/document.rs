@@ -3,7 +3,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::deserialize_bounded;
-use crate::{Amount, Date, Profile, ProfileV1, Rejection, Setting, Side, Terms};
+use crate::statement::validate_sum;
+use crate::{
+    Amount, CreditOrigin, Date, Exclusion, ItemList, PendingCredit, Profile, ProfileV1, Rejection, Setting, Side,
+    Source, Statement, Terms,
+};
 
 const MAX_TEXT_BYTES: usize = 200;
 /// The most invoices that a payment or a hold names.
@@ -13,7 +17,8 @@ const MAX_SETTINGS: usize = 32;
 /// Something that one firm issues on a trustline. Its [`DocumentKey`] identifies it, so a repeat is harmless.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Document {
-    /// The issuer's number for it, 1 to 200 bytes. For `Amend` and `Close` it is any unique string.
+    /// The issuer's number for it, 1 to 200 bytes. For `Amend`, `Close` and the kind [`DocumentKind::Account`] it is
+    /// any unique string.
     pub number: String,
     /// The content.
     pub body: DocumentBody,
@@ -102,6 +107,88 @@ pub enum DocumentBody {
         /// The number of the issuer's payment.
         payment: String,
     },
+    /// Chooses the source of the issuer's account.
+    Source {
+        /// The new source.
+        source: Source,
+        /// The day up to which the balance has all credits. [`Source::Bank`] needs one, here or in an earlier entry.
+        posted_through: Option<Date>,
+    },
+    /// An invoice from a file. It raises the debt at once, and is clearable only once the source confirms it.
+    ImportedInvoice {
+        /// The invoice's total, or with `is_listed` its open amount.
+        amount: Amount,
+        /// The date on the invoice.
+        issue_date: Date,
+        /// The date by which it is to be paid.
+        due_date: Option<Date>,
+        /// It is a row of the statement that follows, so neither its date nor a limit refuses it.
+        is_listed: bool,
+        /// A lower open amount in the same file, which acts as a [`DocumentBody::Cap`] of the booking day.
+        open: Option<Amount>,
+        /// Why it is never set off.
+        exclusion: Option<Exclusion>,
+    },
+    /// One part of a complete list of an account's open invoices.
+    Statement(Box<Statement>),
+    /// Lowers the clearable amount until the source covers its day. A payment or an invoice of the creditor with the
+    /// same number records it, and ends it.
+    PendingCredit(PendingCredit),
+    /// Ends the issuer's pending credit or question with the same number, and records nothing.
+    Dismissal,
+    /// A [`DocumentBody::Transfer`] from the bank statement that is the account's source. It is skipped if its day is
+    /// posted. No limit, unknown invoice or ended announcement refuses it.
+    #[expect(missing_docs, reason = "the fields mirror DatedPayment")]
+    BankPayment {
+        amount: Amount,
+        #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_NAMED_INVOICES>")]
+        invoices: Vec<String>,
+        announcement: Option<String>,
+        value_date: Date,
+    },
+    /// The creditor attests that the log has all payments, credit notes and cancellations up to a day.
+    PostedThrough {
+        /// That day.
+        day: Date,
+        /// With [`Source::Bank`], the first day of the bank statement, which must leave no gap.
+        first_day: Option<Date>,
+    },
+    /// A row of an incomplete list. It bounds what is clearable of one invoice, and leaves the balance.
+    Cap {
+        /// Whether the issuer is the creditor or the debtor.
+        list: ItemList,
+        /// The invoice's number.
+        invoice: String,
+        /// The row's open amount.
+        open: Amount,
+        /// The day of the import. A creditor's cap ends when a later day is posted, a debtor's with its next statement.
+        day: Date,
+    },
+    /// Takes one of the issuer's invoices out of set-offs, or returns it.
+    Exclude {
+        /// The invoice's number.
+        invoice: String,
+        /// The cause, or `None` to release the invoice.
+        exclusion: Option<Exclusion>,
+    },
+    /// The debtor accepts an invoice's open amount, which a statement has raised or its own bank debit has lowered.
+    ApproveIncrease {
+        /// The invoice's number.
+        invoice: String,
+        /// The most that may be set off of it from now on.
+        amount: Amount,
+    },
+    /// Makes the provisional amounts a final set-off, except what open reservations would restore.
+    Finalize,
+}
+
+/// The fields that both kinds of invoices have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields mirror DocumentBody::Invoice")]
+pub struct InvoiceFields {
+    pub amount: Amount,
+    pub issue_date: Option<Date>,
+    pub due_date: Option<Date>,
 }
 
 /// Why a firm holds an amount.
@@ -160,6 +247,11 @@ pub enum DocumentKind {
     Release = 6,
     Approval = 7,
     Close = 8,
+    Statement = 9,
+    PendingCredit = 10,
+    Dismissal = 11,
+    /// Every other document of ledger version 7.
+    Account = 12,
 }
 
 /// The identity of a document on a trustline.
@@ -182,6 +274,18 @@ impl DocumentBody {
     /// See [`Operation::get_ledger_version`](crate::Operation::get_ledger_version).
     pub fn get_ledger_version(&self) -> u16 {
         match self {
+            Self::Source { .. }
+            | Self::ImportedInvoice { .. }
+            | Self::Statement(_)
+            | Self::PendingCredit(_)
+            | Self::Dismissal
+            | Self::BankPayment { .. }
+            | Self::PostedThrough { .. }
+            | Self::Cap { .. }
+            | Self::Exclude { .. }
+            | Self::ApproveIncrease { .. }
+            | Self::Finalize => 7,
+            Self::Amend(settings) if settings.iter().any(Setting::needs_version_7) => 7,
             Self::Hold { reason: HoldReason::Unreconciled, .. } => 4,
             Self::Transfer { .. } | Self::Acknowledgement { .. } => 3,
             Self::Amend(_) | Self::DatedPayment { .. } | Self::Hold { reason: HoldReason::Receivable, .. } => 2,
@@ -204,16 +308,77 @@ impl Document {
             DocumentBody::Open { .. } => DocumentKind::Open,
             DocumentBody::Amend(settings) if settings.iter().any(Setting::is_open_or_profile) => DocumentKind::Open,
             DocumentBody::Limit(_) | DocumentBody::Amend(_) => DocumentKind::Limit,
-            DocumentBody::Invoice { .. } => DocumentKind::Invoice,
+            DocumentBody::Invoice { .. } | DocumentBody::ImportedInvoice { .. } => DocumentKind::Invoice,
             DocumentBody::CreditNote { .. } => DocumentKind::CreditNote,
-            DocumentBody::Payment { .. } | DocumentBody::DatedPayment { .. } | DocumentBody::Transfer { .. } => {
-                DocumentKind::Payment
-            }
+            DocumentBody::Payment { .. }
+            | DocumentBody::DatedPayment { .. }
+            | DocumentBody::Transfer { .. }
+            | DocumentBody::BankPayment { .. } => DocumentKind::Payment,
             DocumentBody::Hold { .. } => DocumentKind::Hold,
             DocumentBody::Release(ReleaseTarget::Hold) | DocumentBody::Acknowledgement { .. } => DocumentKind::Release,
             DocumentBody::Release(ReleaseTarget::Invoice) => DocumentKind::Approval,
             DocumentBody::Close => DocumentKind::Close,
+            DocumentBody::Statement(_) => DocumentKind::Statement,
+            DocumentBody::PendingCredit(_) => DocumentKind::PendingCredit,
+            DocumentBody::Dismissal => DocumentKind::Dismissal,
+            DocumentBody::Source { .. }
+            | DocumentBody::PostedThrough { .. }
+            | DocumentBody::Cap { .. }
+            | DocumentBody::Exclude { .. }
+            | DocumentBody::ApproveIncrease { .. }
+            | DocumentBody::Finalize => DocumentKind::Account,
         }
+    }
+
+    /// Returns the fields of an invoice of either kind.
+    pub fn get_invoice(&self) -> Option<InvoiceFields> {
+        match self.body {
+            DocumentBody::Invoice { amount, due_date, .. } | DocumentBody::ImportedInvoice { amount, due_date, .. } => {
+                Some(InvoiceFields { amount, issue_date: self.get_date(), due_date })
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the side whose debt this document of `issuer` may lower or hold, so that set-offs must not pass it.
+    /// Settings are not considered.
+    pub fn get_restricted_debtor(&self, issuer: Side) -> Option<Side> {
+        match &self.body {
+            DocumentBody::Invoice { .. } | DocumentBody::ImportedInvoice { .. } => None,
+            DocumentBody::Exclude { exclusion: None, .. } | DocumentBody::ApproveIncrease { .. } => None,
+            _ => self.get_creditor(issuer).map(Side::get_opposite),
+        }
+    }
+
+    /// Returns the creditor of the account that this document of `issuer` is about, if its body tells.
+    pub fn get_creditor(&self, issuer: Side) -> Option<Side> {
+        match &self.body {
+            DocumentBody::Hold { reason, .. } => Some(reason.get_creditor(issuer)),
+            DocumentBody::Statement(statement) => Some(statement.header.list.get_creditor(issuer)),
+            DocumentBody::PendingCredit(credit) => Some(credit.origin.get_creditor(issuer)),
+            DocumentBody::Cap { list, .. } => Some(list.get_creditor(issuer)),
+            DocumentBody::ApproveIncrease { .. } => Some(issuer.get_opposite()),
+            DocumentBody::Source { .. } | DocumentBody::PostedThrough { .. } | DocumentBody::Exclude { .. } => {
+                Some(issuer)
+            }
+            _ => self.get_amount().map(|_| issuer),
+        }
+    }
+
+    /// Returns whether this repeats the `earlier` document with its identity, if either comes from a file. A later
+    /// file may show the same record with other details, and the log has a statement as a difference.
+    pub fn is_same_import(&self, earlier: &Self) -> Option<bool> {
+        use DocumentBody::{BankPayment, ImportedInvoice, PendingCredit, Statement};
+        let has_same_amount = self.get_amount() == earlier.get_amount();
+        Some(match (&self.body, &earlier.body) {
+            (Statement(part), Statement(earlier)) => (part.header, part.digest) == (earlier.header, earlier.digest),
+            (ImportedInvoice { is_listed: true, .. }, _) => true,
+            (_, ImportedInvoice { is_listed: true, .. }) => self.get_amount() >= earlier.get_amount(),
+            (ImportedInvoice { .. } | BankPayment { .. } | PendingCredit(_), _) | (_, ImportedInvoice { .. }) => {
+                has_same_amount
+            }
+            _ => return None,
+        })
     }
 
     /// Returns the identity of this document when `issuer` issues it.
@@ -223,7 +388,8 @@ impl Document {
 
     /// Returns the identity of the release that this document implies: a payment releases its announcement.
     pub fn get_implied_release_key(&self, issuer: Side) -> Option<DocumentKey> {
-        let number = self.get_announcement()?.into();
+        // A bank row is saved even if it quotes an announcement that has ended, or that the log does not have yet.
+        let number = self.get_announcement().filter(|_| !matches!(self.body, DocumentBody::BankPayment { .. }))?.into();
         Some(DocumentKey { issuer: issuer.get_opposite(), kind: DocumentKind::Release, number })
     }
 
@@ -232,6 +398,7 @@ impl Document {
         match &self.body {
             DocumentBody::Payment { announcement, .. }
             | DocumentBody::DatedPayment { announcement, .. }
+            | DocumentBody::BankPayment { announcement, .. }
             | DocumentBody::Transfer { announcement, .. } => announcement.as_deref(),
             DocumentBody::Acknowledgement { announcement, .. } => Some(announcement),
             _ => None,
@@ -246,6 +413,9 @@ impl Document {
             | DocumentBody::Payment { amount, .. }
             | DocumentBody::DatedPayment { amount, .. }
             | DocumentBody::Transfer { amount, .. }
+            | DocumentBody::ImportedInvoice { amount, .. }
+            | DocumentBody::BankPayment { amount, .. }
+            | DocumentBody::PendingCredit(PendingCredit { amount, .. })
             | DocumentBody::Hold { amount, .. } => Some(amount),
             _ => None,
         }
@@ -255,7 +425,10 @@ impl Document {
     pub fn get_date(&self) -> Option<Date> {
         match self.body {
             DocumentBody::Invoice { issue_date, .. } | DocumentBody::CreditNote { issue_date, .. } => issue_date,
-            DocumentBody::DatedPayment { value_date, .. } => Some(value_date),
+            DocumentBody::ImportedInvoice { issue_date, .. } => Some(issue_date),
+            DocumentBody::DatedPayment { value_date, .. } | DocumentBody::BankPayment { value_date, .. } => {
+                Some(value_date)
+            }
             DocumentBody::Transfer { value_date, .. } => value_date,
             _ => None,
         }
@@ -283,7 +456,12 @@ impl Document {
             DocumentBody::Payment { invoices, .. }
             | DocumentBody::DatedPayment { invoices, .. }
             | DocumentBody::Transfer { invoices, .. }
+            | DocumentBody::BankPayment { invoices, .. }
+            | DocumentBody::PendingCredit(PendingCredit { invoices, .. })
             | DocumentBody::Hold { invoices, .. } => invoices,
+            DocumentBody::Cap { invoice, .. }
+            | DocumentBody::Exclude { invoice, .. }
+            | DocumentBody::ApproveIncrease { invoice, .. } => std::slice::from_ref(invoice),
             _ => &[],
         }
     }
@@ -295,7 +473,12 @@ impl Document {
             DocumentBody::Payment { invoices, .. }
             | DocumentBody::DatedPayment { invoices, .. }
             | DocumentBody::Transfer { invoices, .. }
+            | DocumentBody::BankPayment { invoices, .. }
+            | DocumentBody::PendingCredit(PendingCredit { invoices, .. })
             | DocumentBody::Hold { invoices, .. } => invoices,
+            DocumentBody::Cap { invoice, .. }
+            | DocumentBody::Exclude { invoice, .. }
+            | DocumentBody::ApproveIncrease { invoice, .. } => std::slice::from_mut(invoice),
             _ => &mut [],
         }
     }
@@ -308,7 +491,29 @@ impl Document {
                 return Err(Rejection::Invalid(format!("a document has at most {MAX_SETTINGS} settings")));
             }
             DocumentBody::Invoice { due_date, .. } => validate_date("due_date", *due_date)?,
-            DocumentBody::DatedPayment { .. } | DocumentBody::Transfer { .. } => {
+            DocumentBody::ImportedInvoice { due_date, open, .. } => {
+                validate_date("due_date", *due_date)?;
+                validate_sum("open", open.unwrap_or_default())?;
+            }
+            DocumentBody::Source { posted_through, .. } => validate_date("posted_through", *posted_through)?,
+            DocumentBody::Statement(statement) => statement.validate()?,
+            DocumentBody::PendingCredit(PendingCredit { origin: CreditOrigin::DerivedHold, .. }) => {
+                return Err(Rejection::Invalid("no document has the origin derived_hold".into()));
+            }
+            DocumentBody::PendingCredit(PendingCredit { day, text, .. }) => {
+                validate_date("day", Some(*day))?;
+                text.iter().try_for_each(|text| validate_text("text", text))?;
+            }
+            DocumentBody::PostedThrough { day, first_day } => {
+                validate_date("posted_through", Some(*day))?;
+                validate_date("first_day", *first_day)?;
+            }
+            DocumentBody::Cap { open, day, .. } => {
+                validate_sum("open", *open)?;
+                validate_date("day", Some(*day))?;
+            }
+            DocumentBody::ApproveIncrease { amount, .. } => validate_amount(*amount)?,
+            DocumentBody::DatedPayment { .. } | DocumentBody::Transfer { .. } | DocumentBody::BankPayment { .. } => {
                 validate_date("value_date", self.get_date())?
             }
             DocumentBody::Acknowledgement { payment, .. } => validate_text("payment", payment)?,
@@ -340,7 +545,7 @@ pub fn validate_invoice_numbers(numbers: &[String]) -> Result<(), Rejection> {
     numbers.iter().try_for_each(|number| validate_text("invoice number", number))
 }
 
-fn validate_date(field: &str, date: Option<Date>) -> Result<(), Rejection> {
+pub(crate) fn validate_date(field: &str, date: Option<Date>) -> Result<(), Rejection> {
     match date {
         Some(date) if !date.is_in_range() => {
             Err(Rejection::Invalid(format!("{field} is not in the years 1900 to 2999")))

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Authenticator, Digest, Document, DocumentKey, DocumentRecord, EntryRules, PublicKey, Reserve, ReserveV1, Settle,
-    Side, Signature, Time, TrustlineId, encoding,
+    Authenticator, Digest, Direction, Document, DocumentKey, DocumentRecord, EntryRules, LiftId, PublicKey, Reserve,
+    ReserveV1, Settle, Side, Signature, Time, TrustlineId, encoding,
 };
 
 /// One change of a trustline. Its hash covers its [`encoding::encode`] form.
@@ -47,7 +47,7 @@ pub enum Operation {
     ReserveV1(ReserveV1),
     /// Ends a reservation. Only the sequencer proposes it.
     Settle(Settle),
-    /// The proposer, as creditor, reserves part of its receivable for a lift.
+    /// The proposer, as the upstream end, reserves an amount by which a lift raises its debt.
     Reserve(Reserve),
     /// Makes the rules of a later version apply from here on. Version 2 binds each hold to its invoices.
     Upgrade {
@@ -55,7 +55,7 @@ pub enum Operation {
         version: u16,
     },
     /// Lets set-offs pay the invoices that have matured under the [`SetOffTerms`](crate::SetOffTerms), and makes the
-    /// set-offs that earlier entries deferred.
+    /// set-offs that earlier entries deferred. From version 7 on, [`Operation::SetOff`] replaces it.
     Mature,
     /// Records the key with which `side` signs from here on. The other side's signature of the log is its approval.
     ReplaceKey {
@@ -64,6 +64,17 @@ pub enum Operation {
         /// Its new key.
         signing_key: PublicKey,
     },
+    /// Does what is due at its booking time: it finalizes the provisional amounts that are past their cut-off, matures
+    /// invoices, evaluates their clearing windows, and sets opposite invoices off. As the first entry of a UTC day it is
+    /// valid without any of these, and closes the earlier days.
+    SetOff {
+        /// Only the items of the entries up to this one pay each other. The sequencer's own entry has zero, so a
+        /// bilateral set-off needs both ends.
+        through_sequence: u64,
+    },
+    /// Frees the debt of an open cancelling reservation, which from then on counts only for the limits. Its `Settle`
+    /// may still commit. Only the sequencer proposes it.
+    Unlock(LiftId),
 }
 
 /// The version to which an [`Operation::Upgrade`] leads. Later versions add kinds of entries and [`EntryRules`],
@@ -79,6 +90,7 @@ impl Operation {
     pub fn get_ledger_version(&self) -> u16 {
         match self {
             Self::Document(document) => document.body.get_ledger_version(),
+            Self::Reserve(Reserve { direction: Direction::Restore, .. }) | Self::SetOff { .. } | Self::Unlock(_) => 7,
             Self::ReserveV1(_) | Self::Settle(_) => 1,
             Self::Reserve(_) | Self::Upgrade { .. } | Self::Mature => 2,
             Self::ReplaceKey { .. } => 3,
@@ -110,7 +122,7 @@ pub struct SignedHead {
 }
 
 impl Entry {
-    /// Returns the side that proposed the entry: a document's issuer, or a reservation's creditor.
+    /// Returns the side that proposed the entry: a document's issuer, or a reservation's upstream end.
     pub fn get_author(&self) -> Side {
         match self.origin {
             Origin::Sequencer => Side::Sequencer,

@@ -14,6 +14,9 @@ pub enum EntryRules {
         /// A hold waits in an outbox, so the set-offs that would follow the entry are left to a later one.
         is_set_off_deferred: bool,
     },
+    /// Lifts are provisional, and only an explicit entry sets anything off. The first such entry switches the log, which
+    /// then accepts no earlier rules.
+    Version7,
 }
 
 impl EntryRules {
@@ -32,6 +35,7 @@ enum EncodedOrigin {
     Sequencer,
     Follower { nonce: u64, authenticator: Authenticator },
     Version4 { origin: Origin, is_set_off_deferred: bool },
+    Version7(Origin),
 }
 
 impl Serialize for Entry {
@@ -44,6 +48,7 @@ impl Serialize for Entry {
             (EntryRules::Version4 { is_set_off_deferred }, origin) => {
                 EncodedOrigin::Version4 { origin, is_set_off_deferred }
             }
+            (EntryRules::Version7, origin) => EncodedOrigin::Version7(origin),
         };
         (self.booked_at, origin, &self.operation).serialize(serializer)
     }
@@ -60,6 +65,7 @@ impl<'de> Deserialize<'de> for Entry {
             EncodedOrigin::Version4 { origin, is_set_off_deferred } => {
                 (EntryRules::Version4 { is_set_off_deferred }, origin)
             }
+            EncodedOrigin::Version7(origin) => (EntryRules::Version7, origin),
         };
         Ok(Self { booked_at, origin, rules, operation })
     }

@@ -19,6 +19,19 @@ pub trait History {
     fn record_event(&mut self, _event: ItemEvent<'_>) {}
 }
 
+/// A [`History`] that drops the events, for a trial on a copy of the state.
+pub(crate) struct Unobserved<'a>(pub &'a mut dyn History);
+
+impl History for Unobserved<'_> {
+    fn find_document(&mut self, key: &DocumentKey) -> Option<DocumentRecord> {
+        self.0.find_document(key)
+    }
+
+    fn read_rows(&self, queue: Queue, from: Position, limit: usize) -> Vec<(Position, Row)> {
+        self.0.read_rows(queue, from, limit)
+    }
+}
+
 /// A document in a log.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DocumentRecord {
@@ -101,8 +114,13 @@ impl Replay {
         Ok(applied)
     }
 
+    /// Returns the state, and the history that its queries need.
+    pub fn split(&mut self) -> (&TrustlineState, &mut dyn History) {
+        (&self.state, &mut self.history)
+    }
+
     /// Returns the open announcements of a log of version 1 that its upgrade would end or lower.
-    pub fn list_uncovered_announcements(&mut self, found_at: Time) -> Box<[UncoveredAnnouncement]> {
+    pub(crate) fn list_uncovered_announcements(&mut self, found_at: Time) -> Box<[UncoveredAnnouncement]> {
         let (mut state, operation) = (self.state.clone(), Operation::Upgrade { version: RULES_VERSION });
         let upgrade =
             Entry { booked_at: state.booked_at, origin: Origin::Sequencer, rules: EntryRules::Version3, operation };

@@ -1,5 +1,6 @@
 //! A trustline: one hash-chained log that both ends store, and the state that follows from it.
 
+mod account;
 pub mod amount;
 pub mod currency;
 mod document;
@@ -12,18 +13,21 @@ pub mod identity;
 mod items;
 mod message;
 pub mod numbers;
+mod old_records;
 mod party;
 mod replica;
 mod reservation;
 mod side;
 mod state;
+mod statement;
 mod storage;
 mod submission;
 pub mod time;
 
+pub use account::{CreditOrigin, Exclusion, ItemList, PendingCredit, Source};
 pub use amount::Amount;
 pub use document::{
-    Document, DocumentBody, DocumentKey, DocumentKind, HoldReason, MAX_NAMED_INVOICES, ReleaseTarget,
+    Document, DocumentBody, DocumentKey, DocumentKind, HoldReason, InvoiceFields, MAX_NAMED_INVOICES, ReleaseTarget,
     validate_invoice_numbers,
 };
 pub use effects::{ConnectionId, Debts, Effects, LedgerEffect, ReservationStage};
@@ -33,8 +37,12 @@ pub use history::{DocumentRecord, History, Replay, RowTable};
 pub use identity::{
     Authenticator, Digest, Identity, LiftId, LinkId, PublicKey, Secret, Signature, Signer, TrustlineId,
 };
-pub use items::{HoldId, Item, ItemEvent, ItemId, Position, Queue, QueueChanges, Row, RowChanges, RowReader, Share};
+pub use items::{
+    Cause, HoldId, HoldRow, Item, ItemEvent, ItemId, ItemLimits, PendingRecord, Position, Queue, QueueChanges, Row,
+    RowChanges, RowReader, SetOffPart, Share, StatedRow,
+};
 pub use message::LedgerMessage;
+pub use old_records::{TrustlineRecordV2, TrustlineRecordV3, TrustlineRecordV4, TrustlineRecordV5};
 pub use party::{
     Consent, Party, Profile, ProfileV1, SET_OFF_CLAUSE, SET_OFF_CLAUSE_VERSION, SetOffTerms, Setting, Terms,
 };
@@ -42,14 +50,13 @@ pub use replica::{
     BackdatedInvoices, ClockProof, Clocks, KeyPolicy, PendingView, Precedence, RefusedProposal, Replica, Violation,
     WaitReason, WithdrawError,
 };
-pub use reservation::{MAX_HOP_COUNT, Outcome, Reserve, ReserveV1, RouteToken, Settle, Verdict};
+pub use reservation::{Direction, MAX_HOP_COUNT, Outcome, Reserve, ReserveV1, RouteToken, Settle, Verdict};
 pub use side::{Side, Sides};
 pub use state::{
-    Applied, KeyReplacement, MAX_OPEN_RESERVATIONS, Rejection, Reservation, TrustlineRecordV2, TrustlineState,
+    AccountSummary, Applied, DebtBreakdown, KeyReplacement, LiftCapacity, MAX_OPEN_RESERVATIONS, Provisional,
+    Rejection, Reservation, TrustlineState,
 };
-pub use storage::{
-    Archive, OutboxRecord, Refusal, StoredEntry, TrustlineRecord, TrustlineRecordV3, TrustlineRecordV4,
-    UncoveredAnnouncement,
-};
+pub use statement::{MAX_STATEMENT_ROWS, OmittedRows, Statement, StatementHeader, StatementRow};
+pub use storage::{Archive, OutboxRecord, Refusal, StoredEntry, TrustlineRecord, UncoveredAnnouncement};
 pub use submission::{DocumentState, RequestId, Submission, SubmitError, SubmitOptions};
 pub use time::{Date, Time};

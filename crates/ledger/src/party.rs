@@ -16,6 +16,10 @@ pub const SET_OFF_CLAUSE_VERSION: u16 = 1;
 /// The longest [`SetOffTerms::delay_hours`]: a leap year.
 const MAX_DELAY_HOURS: u16 = 366 * 24;
 
+/// A small entry can make both ends read all rows of an account, so a peer must not repeat it at will. This allows
+/// about 30 statements a day with 100,000 rows.
+const MAX_DAILY_SCANNED_ROWS: u64 = 10_000_000;
+
 /// One side's part of a [`TrustlineState`](crate::TrustlineState).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Party {
@@ -25,14 +29,19 @@ pub struct Party {
     pub terms: Terms,
     /// When the side allows set-offs.
     pub set_off: SetOffTerms,
+    /// The side has switched the term `corrections` off, so lifts are final at once.
+    pub forbids_corrections: bool,
+    /// The side attests that it announces each of its transfers before it pays.
+    pub has_payment_run: bool,
     /// The side's latest acceptance of the set-off clause.
     pub consent: Option<Consent>,
     /// Whether the side has opened and not closed since.
     pub is_open: bool,
-    /// The UTC day to which the next two fields refer.
+    /// The UTC day to which the next three fields refer.
     usage_date: Date,
     approved_amount: Amount,
     timing_change_count: u8,
+    scanned_row_count: u64,
 }
 
 /// How a firm presents itself on a trustline.
@@ -116,6 +125,9 @@ pub enum Setting {
         clause_version: u16,
         terms: SetOffTerms,
     },
+    /// Whether a later lift may restore what a lift has cancelled, until the cut-off.
+    Corrections(bool),
+    PaymentRun(bool),
 }
 
 impl Default for SetOffTerms {
@@ -194,6 +206,10 @@ impl Setting {
         matches!(self, Open | Name(_) | Address(_) | Currency(_) | RegistrationNumber(_) | PostalAddress(_))
     }
 
+    pub(crate) fn needs_version_7(&self) -> bool {
+        matches!(self, Self::Corrections(_) | Self::PaymentRun(_))
+    }
+
     /// Checks the range of the value.
     pub fn validate(&self) -> Result<(), Rejection> {
         match self {
@@ -248,6 +264,8 @@ impl Party {
             Setting::SetOffEnabled(is_enabled) => self.set_off.is_enabled = is_enabled,
             Setting::AfterDueDate(after_due_date) => self.set_off.after_due_date = after_due_date,
             Setting::DelayHours(hours) => self.set_off.delay_hours = hours,
+            Setting::Corrections(is_allowed) => self.forbids_corrections = !is_allowed,
+            Setting::PaymentRun(has_payment_run) => self.has_payment_run = has_payment_run,
             Setting::Consent { clause_version, terms } => {
                 self.consent = Some(Consent { clause_version, terms, accepted_at: booked_at });
             }
@@ -271,9 +289,21 @@ impl Party {
         self.timing_change_count
     }
 
+    /// Counts rows that an entry of this side has scanned on `date`.
+    pub(crate) fn count_scanned_rows(&mut self, row_count: usize, date: Date) {
+        self.start_day(date);
+        self.scanned_row_count += row_count as u64;
+    }
+
+    /// Returns whether this side's entries of `date` have scanned as many rows as they may.
+    pub(crate) fn is_scan_quota_used(&self, date: Date) -> bool {
+        self.usage_date == date && self.scanned_row_count >= MAX_DAILY_SCANNED_ROWS
+    }
+
     fn start_day(&mut self, date: Date) {
         if self.usage_date != date {
             (self.usage_date, self.approved_amount, self.timing_change_count) = (date, Amount::ZERO, 0);
+            self.scanned_row_count = 0;
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The entries with which a lift reserves and cancels debt.
+//! The entries with which a lift reserves, cancels and restores debt.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,23 +11,69 @@ pub const MAX_HOP_COUNT: u16 = 2047;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RouteToken(pub [u64; 2]);
 
+/// How a lift changes one edge. Either way the upstream end gives up value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    /// It lowers the debt. The creditor is upstream.
+    #[default]
+    Cancel,
+    /// It takes back a provisional amount, which raises the debt. The debtor is upstream.
+    Restore,
+}
+
 /// Reserves an amount of debt under a hash lock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedReserve", into = "EncodedReserve")]
 pub struct Reserve {
     /// The hash lock.
     pub lift_id: LiftId,
-    /// The amount that a commit cancels.
+    /// The amount that a commit cancels or restores.
     pub amount: Amount,
-    /// The creditor's position on the loop. The initiator is at 0.
+    /// Which of the two it does.
+    pub direction: Direction,
+    /// The upstream end's position on the loop. The initiator is at 0.
     pub position: u16,
     /// The number of edges on the loop, from 3 to [`MAX_HOP_COUNT`].
     pub hop_count: u16,
     /// How much longer the lift's reveal timeout is.
     pub extension_seconds: u8,
-    /// The creditor's upstream trustline, in a form that only the creditor can read. Format 1 has none.
+    /// The upstream end's previous trustline, in a form that only that end can read. Format 1 has none.
     pub upstream_tag: Option<[u8; 16]>,
     /// The loop.
     pub token: RouteToken,
+}
+
+/// A [`Reserve`] with its direction in the highest bit of `position`, so that a cancel keeps its bytes.
+#[derive(Serialize, Deserialize)]
+struct EncodedReserve {
+    lift_id: LiftId,
+    amount: Amount,
+    position: u16,
+    hop_count: u16,
+    extension_seconds: u8,
+    upstream_tag: Option<[u8; 16]>,
+    token: RouteToken,
+}
+
+const RESTORE_BIT: u16 = 1 << 15;
+
+impl From<Reserve> for EncodedReserve {
+    fn from(reserve: Reserve) -> Self {
+        let Reserve { lift_id, amount, direction, position, hop_count, extension_seconds, upstream_tag, token } =
+            reserve;
+        let position = if direction == Direction::Restore { position | RESTORE_BIT } else { position };
+        Self { lift_id, amount, position, hop_count, extension_seconds, upstream_tag, token }
+    }
+}
+
+impl From<EncodedReserve> for Reserve {
+    fn from(encoded: EncodedReserve) -> Self {
+        let EncodedReserve { lift_id, amount, position, hop_count, extension_seconds, upstream_tag, token } = encoded;
+        let direction = if position & RESTORE_BIT == 0 { Direction::Cancel } else { Direction::Restore };
+        let position = position & !RESTORE_BIT;
+        Self { lift_id, amount, direction, position, hop_count, extension_seconds, upstream_tag, token }
+    }
 }
 
 /// A [`Reserve`] as format 1 encoded it. Logs keep it, because their hashes cover these bytes.
@@ -46,10 +92,10 @@ pub struct ReserveV1 {
 }
 
 impl Reserve {
-    /// Returns the reservation at `position` of a loop of `hop_count` edges, without an extension, a tag or a token.
+    /// Returns the cancel at `position` of a loop of `hop_count` edges, without an extension, a tag or a token.
     pub fn new(lift_id: LiftId, amount: Amount, position: u16, hop_count: u16) -> Self {
-        let token = RouteToken::default();
-        Self { lift_id, amount, position, hop_count, extension_seconds: 0, upstream_tag: None, token }
+        let (direction, token) = (Direction::Cancel, RouteToken::default());
+        Self { lift_id, amount, direction, position, hop_count, extension_seconds: 0, upstream_tag: None, token }
     }
 }
 

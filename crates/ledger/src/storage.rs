@@ -84,41 +84,6 @@ impl TrustlineRecord {
     }
 }
 
-/// A [`TrustlineRecord`] as format 3 stored it.
-#[derive(Debug, Deserialize)]
-pub struct TrustlineRecordV3 {
-    peer_key: PublicKey,
-    dial_address: Option<String>,
-    state: TrustlineState,
-    peer_head: Option<SignedHead>,
-    ledger_version: u16,
-    clock_proof: Option<ClockProof>,
-    uncovered_announcements: Box<[UncoveredAnnouncement]>,
-}
-
-impl From<TrustlineRecordV3> for TrustlineRecord {
-    fn from(record: TrustlineRecordV3) -> Self {
-        Self {
-            dial_address: record.dial_address,
-            peer_head: record.peer_head,
-            ledger_version: record.ledger_version,
-            clock_proof: record.clock_proof,
-            uncovered_announcements: record.uncovered_announcements,
-            ..Self::new(record.peer_key, record.state)
-        }
-    }
-}
-
-/// A [`TrustlineRecord`] as format 4 stored it.
-#[derive(Debug, Deserialize)]
-pub struct TrustlineRecordV4(TrustlineRecordV3, Vec<BackdatedInvoices>);
-
-impl From<TrustlineRecordV4> for TrustlineRecord {
-    fn from(TrustlineRecordV4(record, backdated_invoices): TrustlineRecordV4) -> Self {
-        Self { backdated_invoices, ..record.into() }
-    }
-}
-
 /// An open announcement of version 1 whose invoices are paid or set off, so that the upgrade ends or lowers its hold.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UncoveredAnnouncement {

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
+
 /// Microseconds since the Unix epoch.
 ///
 /// The `now` that the core receives is the *protocol clock*: the wall clock at process start plus monotonic time.
@@ -23,7 +25,7 @@ impl Time {
 
     /// Returns the UTC date.
     pub fn get_date(self) -> Date {
-        Date(self.0.div_euclid(86_400_000_000) as i32)
+        Date(self.0.div_euclid(MICROSECONDS_PER_DAY) as i32)
     }
 }
 
@@ -54,6 +56,16 @@ impl Sub for Time {
 pub struct Date(pub i32);
 
 impl Date {
+    /// Returns this date moved by a signed number of days.
+    pub fn add_days(self, day_count: i32) -> Self {
+        Self(self.0.saturating_add(day_count))
+    }
+
+    /// Returns 00:00 UTC of this date.
+    pub fn get_start(self) -> Time {
+        Time(i64::from(self.0).saturating_mul(MICROSECONDS_PER_DAY))
+    }
+
     /// Returns whether the date lies in the years 1900 to 2999, the range that a log accepts.
     pub fn is_in_range(self) -> bool {
         (-25_567..376_200).contains(&self.0)

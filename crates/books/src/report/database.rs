@@ -16,7 +16,7 @@ const MAX_SEQUENCE: u64 = (1 << SEQUENCE_BITS) - 1;
 
 /// Books of any other version are rebuilt, and earlier ones keep `heads` and `changes`. Raise it with every change of the
 /// other tables or of the allocation rule.
-pub(super) const FORMAT_VERSION: i32 = 9;
+pub(super) const FORMAT_VERSION: i32 = 10;
 
 /// The integer literals are discriminants of [`ItemKind`].
 pub(super) const TABLES: &str = "

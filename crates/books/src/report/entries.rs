@@ -118,6 +118,8 @@ pub enum EntryContent {
         version: u16,
     },
     Mature,
+    /// An entry of ledger version 7.
+    Other,
     ReplaceKey {
         /// The firm whose key is replaced.
         firm: String,
@@ -151,6 +153,7 @@ impl LogEntry {
             Operation::Document(document) => describe_document(document, side, firms, stored.is_held),
             Operation::Upgrade { version } => EntryContent::Upgrade { version },
             Operation::Mature => EntryContent::Mature,
+            Operation::SetOff { .. } | Operation::Unlock(_) => EntryContent::Other,
             Operation::ReplaceKey { side, signing_key } => {
                 EntryContent::ReplaceKey { firm: firms[side].name.clone(), signing_key }
             }
@@ -206,5 +209,6 @@ fn describe_document(document: Document, side: Side, firms: &Sides<Firm>, held: 
             EntryContent::Release { number: announcement, debtor: firms[side.get_opposite()].name.clone() }
         }
         DocumentBody::Close => EntryContent::Close { issuer },
+        _ => EntryContent::Other,
     }
 }

@@ -70,6 +70,7 @@ impl FromIterator<Setting> for SettingChanges {
                 Setting::AfterDueDate(is_set) => changes.after_due_date = Some(is_set),
                 Setting::DelayHours(hours) => changes.delay_hours = Some(hours),
                 Setting::Consent { terms, .. } => changes.consent = Some(terms.into()),
+                Setting::Corrections(_) | Setting::PaymentRun(_) => {}
                 _ => {}
             }
         }

@@ -1,10 +1,29 @@
 //! Reads and changes the open items for one entry, and keeps their totals.
 
-use super::{Item, ItemEvent, ItemId, OpenItems, Position, Queue, Row};
-use crate::{Amount, EntryRules, History, SetOffTerms, Side, Time};
+use super::{Item, ItemEvent, ItemId, ItemLimits, OpenItems, Position, Queue, Row, RowReader};
+use crate::{Amount, EntryRules, History, Party, SetOffTerms, Side, Time};
 
 /// The most invoices of one side that mature in one entry, which bounds its time and memory.
 const MAX_MATURING_COUNT: usize = 1024;
+
+/// The number of rows that a scan reads at a time.
+const SCAN_BATCH_SIZE: usize = 1024;
+
+impl OpenItems {
+    /// See [`Allocator::find_item`].
+    pub fn find_item(
+        &self,
+        creditor: Side,
+        id: ItemId,
+        terms: SetOffTerms,
+        read_stored: RowReader<'_>,
+    ) -> Option<Item> {
+        let queues = [Queue::Held, Queue::Free, Queue::Waiting, Queue::Closed];
+        let keys = queues.into_iter().map(|build_queue| (build_queue(creditor), id.get_due_position()));
+        let mut keys = keys.chain([(Queue::Immature(creditor), id.get_maturity_position(terms))]);
+        keys.find_map(|key| self.changes.find_row(key, read_stored))?.into_item()
+    }
+}
 
 /// The application of one entry to the open items.
 pub(crate) struct Allocator<'a> {
@@ -20,24 +39,47 @@ pub(crate) struct Allocator<'a> {
     pub rules: EntryRules,
     /// The number of rows in the last read of the store.
     pub read_count: usize,
+    /// The entry's author, against whose quota the scans count.
+    pub author: &'a mut Party,
 }
 
 impl Allocator<'_> {
-    /// Adds the entry's invoice.
-    pub fn add_invoice(&mut self, mut invoice: Item) {
+    /// Adds the entry's invoice, whose document has `number`.
+    pub fn add_invoice(&mut self, mut invoice: Item, number: &str) {
+        if invoice.limits.is_some() || self.items.find_account(invoice.creditor).is_some() {
+            self.inherit_limits(&mut invoice, || Position::from_number(number));
+            let account = self.items.get_account_mut(invoice.creditor);
+            account.posted_volume.add_amount(invoice.remainder);
+            account.evaluate_invoice(&mut invoice, self.booked_at.get_date());
+        }
         invoice.is_immature = invoice.id.get_maturity(self.terms) > self.booked_at;
         self.history.record_event(ItemEvent::Added(&invoice));
         self.insert_item(&invoice);
     }
 
-    /// Returns the invoice `id` of `creditor`, if it is open.
+    /// Gives an invoice that opens the limits that earlier entries have set for its date, or for its number.
+    pub(super) fn inherit_limits(&mut self, invoice: &mut Item, hash_number: impl FnOnce() -> Position) {
+        let creditor = invoice.creditor;
+        let pending = (self.items.changes.may_have_rows(Queue::Named(creditor)))
+            .then(|| self.link_named_invoice(creditor, hash_number(), invoice.id));
+        let payables_day = self.items.get_account_mut(creditor).get_statement_day(creditor.get_opposite());
+        let payable = (Some(invoice.issue_date) <= payables_day).then_some(Amount::ZERO);
+        invoice.change_limits(|limits| (limits.pending, limits.payable) = (pending.unwrap_or_default(), payable));
+    }
+
+    /// Changes the limits of the invoice `id` of `creditor`, if that has a row.
+    pub fn change_invoice_limits(&mut self, creditor: Side, id: Option<ItemId>, change: impl FnOnce(&mut ItemLimits)) {
+        let Some(mut invoice) = id.and_then(|id| self.find_item(creditor, id)) else { return };
+        self.items.get_account_mut(creditor);
+        self.update_item(&mut invoice, |allocator, invoice| {
+            invoice.change_limits(change);
+            allocator.items.get_account_mut(creditor).evaluate_invoice(invoice, allocator.booked_at.get_date());
+        });
+    }
+
+    /// Returns the invoice `id` of `creditor`, if it is open, or closed and still has a row.
     pub fn find_item(&self, creditor: Side, id: ItemId) -> Option<Item> {
-        let keys = [
-            (Queue::Held(creditor), id.get_due_position()),
-            (Queue::Free(creditor), id.get_due_position()),
-            (Queue::Immature(creditor), id.get_maturity_position(self.terms)),
-        ];
-        keys.into_iter().find_map(|key| self.find_row(key)).and_then(into_item)
+        self.items.find_item(creditor, id, self.terms, &|queue, from, limit| self.history.read_rows(queue, from, limit))
     }
 
     /// Ends the automatic hold on `invoice`.
@@ -74,11 +116,14 @@ impl Allocator<'_> {
         items.iter().for_each(|item| self.insert_item(item));
     }
 
-    /// Completes the entry. Without `can_set_off` the two firms' invoices do not pay each other.
+    /// Completes the entry. With `can_set_off` the two firms' invoices pay each other, as up to version 6.
     pub fn finish_entry(mut self, can_set_off: bool) {
         let is_deferred = self.rules == EntryRules::Version4 { is_set_off_deferred: true };
         if !is_deferred {
-            self.cancel_free_claims(can_set_off);
+            self.apply_unapplied_credits();
+            if can_set_off && self.has_opposite_items() {
+                self.set_off_opposite_items(Amount(i64::MAX), u64::MAX);
+            }
         }
         let first_items = Side::ALL.map(|creditor| self.load_item(Queue::Immature(creditor), 0));
         self.items.next_maturity = first_items.iter().flatten().map(|item| item.id.get_maturity(self.terms)).min();
@@ -91,18 +136,43 @@ impl Allocator<'_> {
         self.items.changes.find_row(key, &|queue, from, limit| self.history.read_rows(queue, from, limit))
     }
 
+    /// Returns up to `limit` rows of `queue` from position `from` on, and buffers none of them.
+    pub fn read_rows(&mut self, queue: Queue, from: Position, limit: usize) -> Vec<(Position, Row)> {
+        let read_stored = |queue, from, limit| self.history.read_rows(queue, from, limit);
+        let rows = self.items.changes.read_rows(queue, from, limit, &read_stored);
+        self.count_scanned_rows(rows.len());
+        rows
+    }
+
+    /// Counts `row_count` rows against the daily quota of the entry's author.
+    pub fn count_scanned_rows(&mut self, row_count: usize) {
+        self.author.count_scanned_rows(row_count, self.booked_at.get_date());
+    }
+
+    /// Calls `visit` for each row of `queue`, which may change or delete that row.
+    pub(super) fn scan_rows(&mut self, queue: Queue, mut visit: impl FnMut(&mut Self, Position, Row)) {
+        let mut from = Some(Position::MIN);
+        while let Some(position) = from {
+            let rows = self.read_rows(queue, position, SCAN_BATCH_SIZE);
+            from = rows.get(SCAN_BATCH_SIZE - 1).map(|(last, _)| last.get_next());
+            rows.into_iter().for_each(|(position, row)| visit(self, position, row));
+        }
+    }
+
     pub(super) fn load_row(&mut self, queue: Queue, index: usize) -> Option<(Position, Row)> {
         let read_stored = |queue, from, limit| self.history.read_rows(queue, from, limit);
         self.items.changes.load_row(queue, index, &mut self.read_count, &read_stored)
     }
 
     pub(super) fn load_item(&mut self, queue: Queue, index: usize) -> Option<Item> {
-        self.load_row(queue, index).and_then(|(_, row)| into_item(row))
+        self.load_row(queue, index).and_then(|(_, row)| row.into_item())
     }
 
-    /// Returns the claim of `creditor` that a credit pays next: the first free one, or else the first to mature.
+    /// Returns the claim of `creditor` that a credit pays next: the oldest due, or else the first to mature.
     pub(super) fn load_unheld_item(&mut self, creditor: Side) -> Option<Item> {
-        self.load_item(Queue::Free(creditor), 0).or_else(|| self.load_item(Queue::Immature(creditor), 0))
+        let first_items = [Queue::Free(creditor), Queue::Waiting(creditor)].map(|queue| self.load_item(queue, 0));
+        let oldest = first_items.into_iter().flatten().min_by_key(|item| item.id.get_due_position());
+        oldest.or_else(|| self.load_item(Queue::Immature(creditor), 0))
     }
 
     /// Applies `change` to an open item, and moves it to the queue where it then belongs.
@@ -115,26 +185,16 @@ impl Allocator<'_> {
     }
 
     pub(super) fn insert_item(&mut self, item: &Item) {
-        if item.remainder > Amount::ZERO {
-            self.add_to_totals(item, |amount| amount);
-            self.items.changes.write_row(item.get_key(self.terms), Some(Row::Item(item.clone())));
+        if let Some(key) = item.get_key(self.terms) {
+            self.items.count_item(item, 1);
+            self.items.changes.write_row(key, Some(Row::Item(item.clone())));
         }
     }
 
     fn remove_item(&mut self, item: &Item) {
-        self.add_to_totals(item, |amount| -amount);
-        self.items.changes.write_row(item.get_key(self.terms), None);
-    }
-
-    fn add_to_totals(&mut self, item: &Item, apply_sign: fn(Amount) -> Amount) {
-        let free_amount = item.get_free_amount();
-        self.items.held[item.creditor].add_amount(apply_sign(item.remainder - free_amount));
-        if item.is_immature {
-            self.items.immature[item.creditor].add_amount(apply_sign(free_amount));
+        if let Some(key) = item.get_key(self.terms) {
+            self.items.count_item(item, -1);
+            self.items.changes.write_row(key, None);
         }
     }
-}
-
-fn into_item(row: Row) -> Option<Item> {
-    if let Row::Item(item) = row { Some(item) } else { None }
 }

@@ -43,11 +43,16 @@ impl QueueChanges {
         let stored = read_stored(self.queue, self.stored_from, count);
         let start = self.find_index(self.stored_from).unwrap_or_else(|index| index);
         self.stored_from = match stored.get(count - 1) {
-            Some(&(last, _)) => Position { sequence: last.sequence + 1, ..last },
+            Some(&(last, _)) => last.get_next(),
             None => Position::MAX,
         };
         let mut rows: BTreeMap<_, _> = stored.into_iter().map(|(position, row)| (position, Some(row))).collect();
         rows.extend(self.rows.drain(start..));
+        self.append_rows(rows);
+    }
+
+    /// Appends `rows`, without the tombstones of rows that count as deleted.
+    fn append_rows(&mut self, rows: BTreeMap<Position, Option<Row>>) {
         self.rows.extend(rows.into_iter().filter(|(position, row)| row.is_some() || *position >= self.stored_from));
     }
 }
@@ -128,12 +133,7 @@ impl RowChanges {
 
     /// Inserts or replaces a row, or deletes it if `row` is `None`.
     pub(super) fn write_row(&mut self, (queue, position): (Queue, Position), row: Option<Row>) {
-        let queue_index = self.queues.iter().position(|changes| changes.queue == queue).unwrap_or_else(|| {
-            self.queues.reserve_exact(1);
-            self.queues.push(QueueChanges { queue, stored_from: Position::MAX, rows: VecDeque::new() });
-            self.queues.len() - 1
-        });
-        let changes = &mut self.queues[queue_index];
+        let changes = self.get_queue_mut(queue);
         let is_buffered = row.is_some() || position >= changes.stored_from;
         match changes.find_index(position) {
             Ok(index) if is_buffered => changes.rows[index].1 = row,
@@ -142,6 +142,28 @@ impl RowChanges {
             Ok(index) => drop(changes.rows.remove(index)),
             Err(_) => {}
         }
+    }
+
+    /// Does [`Self::write_row`] for each of `rows`. The buffered rows after the first of them move only once.
+    pub(crate) fn write_rows(&mut self, rows: BTreeMap<(Queue, Position), Option<Row>>) {
+        let mut rows = rows.into_iter().peekable();
+        while let Some(&((queue, first), _)) = rows.peek() {
+            let changes = self.get_queue_mut(queue);
+            let start = changes.find_index(first).unwrap_or_else(|index| index);
+            let mut merged: BTreeMap<_, _> = changes.rows.drain(start..).collect();
+            let next_row = || rows.next_if(|((other, _), _)| *other == queue);
+            merged.extend(std::iter::from_fn(next_row).map(|((_, position), row)| (position, row)));
+            changes.append_rows(merged);
+        }
+    }
+
+    fn get_queue_mut(&mut self, queue: Queue) -> &mut QueueChanges {
+        let index = self.queues.iter().position(|changes| changes.queue == queue).unwrap_or_else(|| {
+            self.queues.reserve_exact(1);
+            self.queues.push(QueueChanges { queue, stored_from: Position::MAX, rows: VecDeque::new() });
+            self.queues.len() - 1
+        });
+        &mut self.queues[index]
     }
 }
 

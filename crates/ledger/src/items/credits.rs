@@ -1,8 +1,8 @@
-//! Which invoices a credit note, a payment or a set-off pays.
+//! Which invoices a credit note or a payment pays.
 
 use super::holds::MAX_COVERED_INVOICES;
 use super::{Allocator, HoldId, Item, ItemEvent, ItemId, Position, Queue, Row};
-use crate::{Amount, EntryRules, HoldReason, Side};
+use crate::{Amount, EntryRules, HoldReason, Side, Source};
 
 /// What a credit note or a payment refers to.
 pub(crate) struct CreditTarget {
@@ -15,13 +15,6 @@ pub(crate) struct CreditTarget {
 }
 
 impl Allocator<'_> {
-    /// Applies a committed lift of the debt to `creditor`.
-    pub fn apply_lift(&mut self, creditor: Side, amount: Amount) {
-        let mut credit = self.build_credit(creditor, amount);
-        self.pay_unheld_items(&mut credit);
-        self.add_credit(&credit);
-    }
-
     /// Applies a credit note or a payment of `creditor`. It pays, in this order:
     ///
     /// 1. the parts of the named invoices whose holds it resolves,
@@ -32,10 +25,16 @@ impl Allocator<'_> {
     /// 6. if it refers to nothing, the invoices that await approval, and up to version 3 also the held ones.
     pub fn apply_credit(&mut self, creditor: Side, amount: Amount, target: &CreditTarget) {
         let mut credit = self.build_credit(creditor, amount);
+        let is_payment = self.rules == EntryRules::Version7 && target.reason == HoldReason::Payment;
+        let is_pending =
+            |&id: &ItemId| self.find_item(creditor, id).is_some_and(|item| item.get_limits().pending > Amount::ZERO);
+        let may_record_debit = is_payment
+            && self.items.find_account(creditor).is_some_and(|account| account.source == Source::Typed)
+            && target.invoices.iter().any(is_pending);
         match self.rules {
             _ if self.is_version_1 => {}
             EntryRules::Version3 => self.resolve_holds(&mut credit, target),
-            EntryRules::Version4 { .. } => self.pay_related_shares(&mut credit, target),
+            _ => self.pay_related_shares(&mut credit, target),
         }
         let announced = target.announcement.map(|hold| self.release_hold(hold)).unwrap_or_default();
         for &id in &target.invoices {
@@ -47,11 +46,18 @@ impl Allocator<'_> {
         for &id in &target.invoices {
             self.pay_invoice(&mut credit, id, |invoice| invoice.remainder);
         }
+        if is_payment {
+            let sequences: Vec<_> = target.invoices.iter().map(|id| id.sequence).collect();
+            self.mark_overpaid_invoices(creditor, &sequences, credit.remainder);
+        }
+        if may_record_debit {
+            self.end_recorded_debits(creditor);
+        }
         self.pay_unheld_items(&mut credit);
         if !self.is_version_1 && target.invoices.is_empty() && target.announcement.is_none() {
             match self.rules {
                 EntryRules::Version3 => self.pay_held_items(&mut credit, target.reason),
-                EntryRules::Version4 { .. } => self.pay_unapproved_items(&mut credit),
+                _ => self.pay_unapproved_items(&mut credit),
             }
         }
         self.add_credit(&credit);
@@ -72,47 +78,45 @@ impl Allocator<'_> {
         self.items.changes.write_row((Queue::Credited(creditor), Position::from_sequence(id.sequence)), Some(row));
     }
 
-    /// Returns whether [`Self::cancel_free_claims`] would change an item.
+    /// Returns whether a credit could be applied, or with `can_set_off` opposite items could pay each other.
     pub(super) fn has_cancellable_claims(&mut self, can_set_off: bool) -> bool {
         Side::ALL.into_iter().any(|side| self.load_applicable_credit(side).is_some())
-            || (can_set_off && self.load_opposite_invoices().is_some())
+            || (can_set_off && self.has_opposite_items())
     }
 
     fn load_applicable_credit(&mut self, side: Side) -> Option<Item> {
-        let credit = self.load_item(Queue::Free(side), 0).filter(|item| item.id.is_credit())?;
+        let queue = match self.items.get_source(side.get_opposite()) {
+            Source::Typed => Queue::Free(side),
+            Source::Bank => Queue::Credits(side),
+            Source::Books => return None,
+        };
+        let credit = self.load_item(queue, 0).filter(|item| item.id.is_credit())?;
         self.load_unheld_item(side.get_opposite()).map(|_| credit)
     }
 
-    fn load_opposite_invoices(&mut self) -> Option<[Item; 2]> {
-        let [first, second] = Side::ALL.map(|side| self.load_item(Queue::Free(side), 0));
-        Some([first?, second?])
+    pub(super) fn has_opposite_items(&self) -> bool {
+        self.items.clearable.0.iter().all(|total| total.0 > 0)
     }
 
-    /// Applies unapplied credits, and then with `can_set_off` cancels the two firms' free invoices against each other.
-    pub(super) fn cancel_free_claims(&mut self, can_set_off: bool) {
-        let changes = &self.items.changes;
-        let may_have_claims =
-            |side| changes.may_have_rows(Queue::Free(side)) || changes.may_have_rows(Queue::Immature(side));
-        if !Side::ALL.into_iter().all(may_have_claims) {
-            return;
-        }
+    /// Lets the unapplied credits pay the oldest due invoices, except with the source `books`.
+    pub fn apply_unapplied_credits(&mut self) {
         for side in Side::ALL {
-            while let Some(mut credit) = self.load_applicable_credit(side) {
+            while self.items.credit[side.get_opposite()].0 > 0
+                && let Some(mut credit) = self.load_applicable_credit(side)
+            {
                 self.update_item(&mut credit, Self::pay_unheld_items);
             }
         }
-        while can_set_off && let Some([first, second]) = self.load_opposite_invoices() {
-            let amount = first.get_free_amount().min(second.get_free_amount());
-            [first, second].into_iter().for_each(|item| self.reduce_item(None, item, amount));
-        }
     }
 
-    fn build_credit(&self, creditor: Side, amount: Amount) -> Item {
-        Item::new(ItemId::from_credit(self.sequence), creditor.get_opposite(), amount)
+    pub(super) fn build_credit(&self, creditor: Side, amount: Amount) -> Item {
+        let mut credit = Item::new(ItemId::from_credit(self.sequence), creditor.get_opposite(), amount);
+        credit.change_limits(|limits| limits.is_retained = self.items.get_source(creditor) != Source::Typed);
+        credit
     }
 
     /// Carries the remainder of the entry's credit forward.
-    fn add_credit(&mut self, credit: &Item) {
+    pub(super) fn add_credit(&mut self, credit: &Item) {
         self.history.record_event(ItemEvent::Added(credit));
         self.insert_item(credit);
     }
@@ -142,8 +146,9 @@ impl Allocator<'_> {
             && index < MAX_COVERED_INVOICES
             && let Some(item) = self.load_item(queue, index)
         {
-            let unheld_amount = item.get_unheld_amount();
-            index += usize::from(unheld_amount < item.remainder);
+            let unheld_amount =
+                if item.get_limits().exclusion.is_some() { Amount::ZERO } else { item.get_unheld_amount() };
+            index += usize::from(unheld_amount < item.remainder || unheld_amount == Amount::ZERO);
             self.pay_item(credit, item, unheld_amount);
         }
     }
@@ -214,13 +219,16 @@ impl Allocator<'_> {
         let amount = limit.min(credit.remainder).min(item.remainder);
         if amount > Amount::ZERO {
             credit.remainder -= amount;
-            self.reduce_item(Some(credit.id.sequence), item, amount);
+            self.reduce_item(Some(credit.id.sequence), item, amount, false);
         }
     }
 
-    fn reduce_item(&mut self, source: Option<u64>, mut item: Item, amount: Amount) {
+    pub(super) fn reduce_item(&mut self, source: Option<u64>, mut item: Item, amount: Amount, is_set_off: bool) {
         self.update_item(&mut item, |allocator, item| {
-            item.remainder -= amount;
+            item.lower_remainder(amount, is_set_off);
+            if !is_set_off && allocator.items.get_posted_day(item.creditor).is_some() {
+                item.count_decrease(amount);
+            }
             if !allocator.is_version_1 || item.remainder == Amount::ZERO {
                 allocator.trim_shares(item);
             }

@@ -1,6 +1,6 @@
 //! Which parts of which invoices a hold covers.
 
-use super::{Allocator, HoldId, Item, ItemEvent, ItemId, Queue, Row, Share};
+use super::{Allocator, HoldId, HoldRow, Item, ItemEvent, ItemId, Queue, Row, Share};
 use crate::{Amount, EntryRules, HoldReason, Side};
 
 /// The most invoices that a hold covers without naming them, which bounds the time and memory of its entries.
@@ -27,14 +27,6 @@ impl HoldPlan {
     pub fn get_excluded_amount(&self, is_counted: impl Fn(&Item) -> bool) -> Amount {
         let shares = self.shares.iter().filter(|(invoice, _)| is_counted(invoice));
         shares.map(|(invoice, amount)| invoice.get_free_amount().min(*amount)).sum()
-    }
-
-    /// Returns whether the hold would cover a part of an invoice that is held as unreconciled.
-    pub fn overlaps_unreconciled_hold(&self) -> bool {
-        self.shares.iter().any(|(invoice, amount)| {
-            *amount > invoice.get_unheld_amount()
-                && invoice.shares.iter().any(|share| share.hold.reason == HoldReason::Unreconciled)
-        })
     }
 
     fn add_share(&mut self, invoice: Item, amount: Amount) {
@@ -64,11 +56,11 @@ impl Allocator<'_> {
 
     fn plan_unnamed_hold(&mut self, hold: HoldId, amount: Amount) -> HoldPlan {
         let mut plan = HoldPlan::default();
-        let queue_count = if self.is_version_1 { 1 } else { 3 };
-        for build_queue in [Queue::Free, Queue::Immature, Queue::Held].into_iter().take(queue_count) {
+        let queue_count = if self.is_version_1 { 1 } else { usize::MAX };
+        for queue in Queue::list_invoice_queues(hold.get_creditor()).into_iter().take(queue_count) {
             let mut index = 0;
             while plan.amount < amount
-                && let Some(item) = self.load_item(build_queue(hold.get_creditor()), index)
+                && let Some(item) = self.load_item(queue, index)
             {
                 if !self.is_version_1 && plan.shares.len().max(index) >= MAX_COVERED_INVOICES {
                     return HoldPlan { is_too_long: true, ..plan };
@@ -96,8 +88,8 @@ impl Allocator<'_> {
         (item.remainder - item.sum_shares(is_exclusive)).max(Amount::ZERO)
     }
 
-    /// Adds the entry's hold.
-    pub fn add_hold(&mut self, hold: HoldId, plan: HoldPlan) {
+    /// Adds the entry's hold, whose document has `number`.
+    pub fn add_hold(&mut self, hold: HoldId, number: &str, plan: HoldPlan) {
         let mut invoices = Vec::with_capacity(plan.shares.len());
         for (mut invoice, amount) in plan.shares {
             self.update_item(&mut invoice, |_, invoice| invoice.shares.push(Share { hold, amount }));
@@ -105,12 +97,21 @@ impl Allocator<'_> {
             invoices.push(invoice.id);
         }
         invoices.sort_unstable_by_key(|id| id.sequence);
-        self.write_hold(hold, invoices);
+        let is_derived = hold.reason == HoldReason::Unreconciled
+            || (hold.reason == HoldReason::Receivable
+                && self.rules != EntryRules::Version7
+                && is_derived_number(number));
+        let derived = is_derived.then(|| (number.into(), hold.reason));
+        self.write_hold(hold, Some(HoldRow { invoices, date: self.booked_at.get_date(), derived }));
     }
 
     /// Returns the invoices that `hold` covers, with its share of each. There are none once it has ended.
     fn find_shares(&self, hold: HoldId) -> Vec<(Item, Amount)> {
-        let invoices = self.read_hold(hold).into_iter().filter_map(|id| self.find_item(hold.get_creditor(), id));
+        let invoices = self
+            .read_hold(hold)
+            .into_iter()
+            .flat_map(|row| row.invoices)
+            .filter_map(|id| self.find_item(hold.get_creditor(), id));
         let add_share = |invoice: Item| {
             let amount = invoice.sum_shares(|other| other == hold);
             (invoice, amount)
@@ -126,7 +127,7 @@ impl Allocator<'_> {
     /// Ends `hold`, and returns the invoices that it covered with its share of each.
     pub fn release_hold(&mut self, hold: HoldId) -> Vec<(ItemId, Amount)> {
         let shares = self.find_shares(hold);
-        self.write_hold(hold, Vec::new());
+        self.write_hold(hold, None);
         let release_share = |(mut invoice, amount): (Item, Amount)| {
             self.update_item(&mut invoice, |allocator, invoice| {
                 allocator.reduce_shares(invoice, amount, |other| other == hold);
@@ -163,7 +164,8 @@ impl Allocator<'_> {
     }
 
     pub(super) fn load_announcement(&mut self, creditor: Side, index: usize) -> Option<(HoldId, Vec<ItemId>)> {
-        let (position, Row::Hold(invoices)) = self.load_row(Queue::Announcements(creditor), index)? else {
+        let (position, Row::Hold(HoldRow { invoices, .. })) = self.load_row(Queue::Announcements(creditor), index)?
+        else {
             return None;
         };
         let (issuer, reason) = (creditor.get_opposite(), HoldReason::Payment);
@@ -171,12 +173,16 @@ impl Allocator<'_> {
     }
 
     /// Cuts the holds on `invoice` down to its remainder. From version 4 on each is cut by itself, because the ledger
-    /// cannot tell which of them the paid part belonged to.
+    /// cannot tell which of them the paid part belonged to. Once the account has a posted day, only that ends an announcement.
     pub(super) fn trim_shares(&mut self, invoice: &mut Item) {
         if self.rules == EntryRules::Version3 {
             self.trim_sides(invoice);
         }
-        while let Some(&Share { hold, amount }) = invoice.shares.iter().find(|share| share.amount > invoice.remainder) {
+        let keeps_announcements = self.items.get_posted_day(invoice.creditor).is_some();
+        let is_trimmed = |share: &&Share| !keeps_announcements || share.hold.reason != HoldReason::Payment;
+        while let Some(&Share { hold, amount }) =
+            invoice.shares.iter().filter(is_trimmed).find(|share| share.amount > invoice.remainder)
+        {
             self.reduce_shares(invoice, amount - invoice.remainder, |other| other == hold);
         }
     }
@@ -206,18 +212,27 @@ impl Allocator<'_> {
             share.amount -= reduction;
             self.history.record_event(ItemEvent::Held { hold: share.hold, invoice: invoice.id, change: -reduction });
             if share.amount == Amount::ZERO {
-                let others = self.read_hold(share.hold).into_iter().filter(|&id| id != invoice.id).collect();
-                self.write_hold(share.hold, others);
+                let mut row = self.read_hold(share.hold);
+                row.iter_mut().for_each(|row| row.invoices.retain(|&id| id != invoice.id));
+                self.write_hold(share.hold, row);
             }
         }
         invoice.shares.retain(|share| share.amount > Amount::ZERO);
     }
 
-    fn read_hold(&self, hold: HoldId) -> Vec<ItemId> {
-        if let Some(Row::Hold(invoices)) = self.find_row(hold.get_key()) { invoices } else { Vec::new() }
+    fn read_hold(&self, hold: HoldId) -> Option<HoldRow> {
+        if let Row::Hold(row) = self.find_row(hold.get_key())? { Some(row) } else { None }
     }
 
-    fn write_hold(&mut self, hold: HoldId, invoices: Vec<ItemId>) {
-        self.items.changes.write_row(hold.get_key(), (!invoices.is_empty()).then_some(Row::Hold(invoices)));
+    fn write_hold(&mut self, hold: HoldId, row: Option<HoldRow>) {
+        self.items.changes.write_row(hold.get_key(), row.filter(|row| !row.invoices.is_empty()).map(Row::Hold));
     }
+}
+
+/// Returns whether releases 0.2.0 to 0.4.0 gave such a `number` to a hold that no user had issued.
+fn is_derived_number(number: &str) -> bool {
+    let has_prefix = |prefixes: &[&str]| prefixes.iter().any(|prefix| number.starts_with(prefix));
+    let has_ordinal =
+        number.split(" #").skip(1).any(|rest| rest.starts_with(|character: char| character.is_ascii_digit()));
+    has_prefix(&["unmatched transfer ", "doubtful credit "]) || (has_ordinal && has_prefix(&["import ", "bank "]))
 }

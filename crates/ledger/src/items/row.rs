@@ -2,7 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Date, HoldReason, SetOffTerms, Side, Time};
+use super::{Cause, ItemLimits, PendingRecord, SetOffPart, StatedRow};
+use crate::{
+    Amount, Date, Digest, Document, DocumentBody, DocumentKind, HoldReason, InvoiceFields, ItemList, SetOffTerms, Side,
+    Time,
+};
 
 const MICROSECONDS_PER_MINUTE: i64 = 60_000_000;
 const MINUTES_PER_DAY: i32 = 24 * 60;
@@ -19,7 +23,7 @@ pub enum Queue {
     Free(Side),
     /// The items with a part that a set-off may pay later, by that time.
     Immature(Side),
-    /// The items that are held in full, by due date.
+    /// The items that are held in full, and the closed ones that still lower the clearable amount, by due date.
     Held(Side),
     /// The open payment announcements, oldest first.
     Announcements(Side),
@@ -27,9 +31,34 @@ pub enum Queue {
     Disputes(Side),
     /// The invoices that credit notes have named, open or not.
     Credited(Side),
+    /// The invoices with a part that a payment may pay, but none that a set-off may pay, by due date.
+    Waiting(Side),
+    /// The closed invoices that are excluded, by due date.
+    Closed(Side),
+    /// The credits that are owed to this side and never set off, oldest first.
+    Credits(Side),
+    /// The parts of all set-offs, in the order of the log.
+    SetOffs(Side),
+    /// The pending credits, by day.
+    Pending(Side),
+    /// The questions, by day.
+    Questions(Side),
+    /// The invoice numbers that pending credits and questions name, by hash.
+    Named(Side),
+    /// The rows of the creditor's or the debtor's last statement, by the hash of their numbers.
+    Stated(Side, ItemList),
 }
 
 impl Queue {
+    /// Returns the queues that have the open invoices of `creditor`.
+    pub fn list_invoice_queues(creditor: Side) -> [Self; 4] {
+        [Self::Free, Self::Waiting, Self::Immature, Self::Held].map(|build_queue| build_queue(creditor))
+    }
+
+    pub(crate) fn from_pending(creditor: Side, is_question: bool) -> Self {
+        if is_question { Self::Questions(creditor) } else { Self::Pending(creditor) }
+    }
+
     /// Returns the number under which a database stores the queue.
     pub fn get_number(self) -> u8 {
         let (kind, creditor) = match self {
@@ -39,6 +68,15 @@ impl Queue {
             Self::Announcements(creditor) => (3, creditor),
             Self::Disputes(creditor) => (4, creditor),
             Self::Credited(creditor) => (5, creditor),
+            Self::Waiting(creditor) => (6, creditor),
+            Self::Closed(creditor) => (7, creditor),
+            Self::Credits(creditor) => (8, creditor),
+            Self::SetOffs(creditor) => (9, creditor),
+            Self::Pending(creditor) => (10, creditor),
+            Self::Questions(creditor) => (11, creditor),
+            Self::Named(creditor) => (12, creditor),
+            Self::Stated(creditor, ItemList::Receivables) => (13, creditor),
+            Self::Stated(creditor, ItemList::Payables) => (14, creditor),
         };
         kind * 2 + creditor as u8
     }
@@ -62,6 +100,18 @@ impl Position {
     pub(super) fn from_sequence(sequence: u64) -> Self {
         Self { rank: 0, sequence }
     }
+
+    /// Returns 93 bits of a hash that the spellings of an invoice `number` share. The rank is not negative.
+    pub(crate) fn from_number(number: &str) -> Self {
+        let digest = Digest::compute(&[DocumentKind::Invoice.get_identity(number).as_bytes()]);
+        let bits = u128::from_be_bytes(std::array::from_fn(|index| digest.0[index]));
+        Self { rank: ((bits >> 97) as i32).min(i32::MAX - 1), sequence: bits as u64 >> 2 }
+    }
+
+    /// Returns the first position after this one.
+    pub fn get_next(self) -> Self {
+        Self { sequence: self.sequence.saturating_add(1), ..self }
+    }
 }
 
 /// An element of a [`Queue`].
@@ -69,10 +119,70 @@ impl Position {
 pub enum Row {
     /// An open item.
     Item(Item),
-    /// The invoices of which a hold covers a part, in the order of the log.
-    Hold(Vec<ItemId>),
+    /// An open hold.
+    Hold(HoldRow),
     /// The sum of the credit notes that name an invoice.
     Credited(Amount),
+    /// Some parts of one set-off.
+    SetOffs(Vec<SetOffPart>),
+    /// A pending credit or a question.
+    Pending(Box<PendingRecord>),
+    /// The sum of the pending credits that name a number, and its invoice if the trustline has that.
+    Named(Amount, Option<ItemId>),
+    /// A row of a statement.
+    Stated(StatedRow),
+}
+
+impl Row {
+    /// Returns the item of a row that has one.
+    pub fn into_item(self) -> Option<Item> {
+        if let Self::Item(item) = self { Some(item) } else { None }
+    }
+
+    pub(crate) fn into_pending_record(self) -> Option<PendingRecord> {
+        if let Self::Pending(record) = self { Some(*record) } else { None }
+    }
+}
+
+/// An open hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldRow {
+    /// The invoices of which it covers a part, in the order of the log.
+    pub invoices: Vec<ItemId>,
+    /// The booking date of its entry.
+    pub date: Date,
+    /// Its number and reason, if a release before ledger version 7 has derived it from a transfer or an import.
+    pub derived: Option<(String, HoldReason)>,
+}
+
+/// An invoice as its entry has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SavedInvoice {
+    pub id: ItemId,
+    pub amount: Amount,
+    pub issue_date: Date,
+    has_due_date: bool,
+    is_imported: bool,
+}
+
+impl SavedInvoice {
+    /// Returns the invoice of the entry with `sequence` and `booked_at`, if `document` is one.
+    pub fn from_document(sequence: u64, booked_at: Time, document: &Document) -> Option<Self> {
+        let InvoiceFields { amount, issue_date, due_date } = document.get_invoice()?;
+        let issue_date = issue_date.unwrap_or(booked_at.get_date());
+        let booking_minute = (booked_at.0 + MICROSECONDS_PER_MINUTE - 1).div_euclid(MICROSECONDS_PER_MINUTE) as i32;
+        let id = ItemId { sequence, due_date: due_date.unwrap_or(issue_date), booking_minute };
+        let is_imported = matches!(document.body, DocumentBody::ImportedInvoice { .. });
+        Some(Self { id, amount, issue_date, has_due_date: due_date.is_some(), is_imported })
+    }
+
+    /// Returns the item of which nothing is paid.
+    pub fn to_item(self, creditor: Side) -> Item {
+        let Self { id, amount, issue_date, has_due_date, is_imported } = self;
+        let mut item = Item { issue_date, has_due_date, ..Item::new(id, creditor, amount) };
+        item.change_limits(|limits| limits.is_imported = is_imported);
+        item
+    }
 }
 
 /// The constant fields of an [`Item`], from which its position in each queue follows.
@@ -81,23 +191,18 @@ pub struct ItemId {
     /// The sequence number of its entry.
     pub sequence: u64,
     /// The due date, else the issue date, else the booking date.
-    due_date: Date,
+    pub(super) due_date: Date,
     /// The booking time in minutes, rounded up so that invoices mature in groups.
     booking_minute: i32,
 }
 
 impl ItemId {
-    /// Identifies an invoice. `date` is its due date, or else its issue date.
-    pub(crate) fn from_invoice(sequence: u64, booked_at: Time, date: Option<Date>) -> Self {
-        let booking_minute = (booked_at.0 + MICROSECONDS_PER_MINUTE - 1).div_euclid(MICROSECONDS_PER_MINUTE) as i32;
-        Self { sequence, due_date: date.unwrap_or(booked_at.get_date()), booking_minute }
-    }
-
     pub(super) fn from_credit(sequence: u64) -> Self {
         Self { sequence, due_date: CREDIT_DATE, booking_minute: 0 }
     }
 
-    pub(super) fn is_credit(self) -> bool {
+    /// Returns whether the item is a credit, as opposed to an invoice.
+    pub fn is_credit(self) -> bool {
         self.due_date == CREDIT_DATE
     }
 
@@ -127,12 +232,19 @@ pub struct Item {
     pub creditor: Side,
     /// What nothing has paid yet.
     pub remainder: Amount,
+    /// The amount of its entry less its set-offs. No more than this is ever clearable.
+    pub ceiling: Amount,
+    /// An invoice's issue date, else its booking date.
+    pub issue_date: Date,
+    pub(super) has_due_date: bool,
     /// It exceeded the debtor's daily approval limit, and has not been approved since.
     pub is_unapproved: bool,
-    /// The set-off terms exclude it until a later [`Operation::Mature`](crate::Operation::Mature).
+    /// The set-off terms exclude it until a later entry matures it.
     pub is_immature: bool,
-    /// The parts that open holds cover, oldest first. Each is at most `remainder`, but they may overlap.
+    /// The parts that open holds cover, oldest first. They may overlap, and after a statement exceed `remainder`.
     pub shares: Vec<Share>,
+    /// See [`Item::get_limits`].
+    pub limits: Option<Box<ItemLimits>>,
 }
 
 /// Identifies a hold.
@@ -168,8 +280,19 @@ impl HoldId {
 }
 
 impl Item {
-    pub(crate) fn new(id: ItemId, creditor: Side, remainder: Amount) -> Self {
-        Self { id, creditor, remainder, is_unapproved: false, is_immature: false, shares: Vec::new() }
+    pub(super) fn new(id: ItemId, creditor: Side, remainder: Amount) -> Self {
+        Self {
+            id,
+            creditor,
+            remainder,
+            ceiling: remainder,
+            issue_date: Date::default(),
+            has_due_date: false,
+            is_unapproved: false,
+            is_immature: false,
+            shares: Vec::new(),
+            limits: None,
+        }
     }
 
     /// Returns the sum of the shares of the holds that `is_counted` selects.
@@ -188,18 +311,32 @@ impl Item {
         (self.remainder - self.sum_shares(|hold| hold.reason != HoldReason::Unreconciled)).max(Amount::ZERO)
     }
 
-    /// Returns the part of the remainder that is neither held nor awaits approval.
+    /// Returns the part of the remainder that is neither held nor excluded, and awaits no approval.
     pub fn get_free_amount(&self) -> Amount {
-        if self.is_unapproved { Amount::ZERO } else { self.get_unheld_amount() }
+        if self.is_unapproved || self.get_limits().exclusion.is_some() {
+            Amount::ZERO
+        } else {
+            self.get_unheld_amount()
+        }
     }
 
-    pub(super) fn get_key(&self, terms: SetOffTerms) -> (Queue, Position) {
-        if self.get_free_amount() == Amount::ZERO {
-            (Queue::Held(self.creditor), self.id.get_due_position())
+    /// Returns where the item is stored, or `None` if nothing is left to know of it.
+    pub(super) fn get_key(&self, terms: SetOffTerms) -> Option<(Queue, Position)> {
+        let limits = self.get_limits();
+        let build_queue = if self.remainder == Amount::ZERO {
+            let is_counted = !self.shares.is_empty() || self.get_unconfirmed_credit() > Amount::ZERO;
+            if is_counted { Queue::Held } else { limits.exclusion.map(|_| Queue::Closed)? }
+        } else if limits.is_retained {
+            Queue::Credits
+        } else if self.get_free_amount() == Amount::ZERO {
+            Queue::Held
+        } else if self.sum_parts_from(Cause::Immature) == Amount::ZERO {
+            Queue::Waiting
         } else if self.is_immature {
-            (Queue::Immature(self.creditor), self.id.get_maturity_position(terms))
+            return Some((Queue::Immature(self.creditor), self.id.get_maturity_position(terms)));
         } else {
-            (Queue::Free(self.creditor), self.id.get_due_position())
-        }
+            Queue::Free
+        };
+        Some((build_queue(self.creditor), self.id.get_due_position()))
     }
 }

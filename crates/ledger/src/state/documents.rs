@@ -1,10 +1,11 @@
 //! The rules for each kind of document. Each checks everything before it changes anything.
 
 use super::{Applied, Rejection, TrustlineState};
-use crate::items::{Allocator, CreditTarget, HoldId, HoldPlan, Item, ItemId};
+use crate::history::Unobserved;
+use crate::items::{Allocator, CreditTarget, HoldId, HoldPlan, ItemId, SavedInvoice, Total};
 use crate::{
-    Amount, Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, EntryRules, History, HoldReason,
-    Profile, ReleaseTarget, SetOffTerms, Side, Time,
+    Amount, Document, DocumentBody, DocumentKey, DocumentKind, Entry, EntryRules, History, HoldReason, Profile,
+    ReleaseTarget, SetOffTerms, Setting, Side,
 };
 
 /// A change of when invoices mature sorts all open invoices again, so a peer must not repeat it at will.
@@ -16,53 +17,90 @@ pub(super) struct DocumentRules<'a> {
     pub history: &'a mut dyn History,
     pub issuer: Side,
     pub document: &'a Document,
-    pub booked_at: Time,
-    pub rules: EntryRules,
+    pub entry: &'a Entry,
 }
 
 impl DocumentRules<'_> {
     pub fn apply_document(&mut self) -> Result<Applied, Rejection> {
-        let mut applied = Applied::default();
-        self.document.validate()?;
-        if let Some(earlier) = self.history.find_document(&self.document.get_key(self.issuer)) {
-            return Err(if earlier.document == *self.document { Rejection::Duplicate } else { Rejection::Conflict });
+        let (mut applied, issuer, document) = (Applied::default(), self.issuer, self.document);
+        document.validate()?;
+        if let Some(earlier) = self.history.find_document(&document.get_key(issuer)) {
+            return Err(if earlier.document == *document { Rejection::Duplicate } else { Rejection::Conflict });
         }
-        match self.document.body {
-            DocumentBody::Invoice { amount, issue_date, due_date } => {
-                let id = ItemId::from_invoice(self.state.head.entry_count + 1, self.booked_at, due_date.or(issue_date));
-                applied.is_held = self.apply_invoice(Item::new(id, self.issuer, amount))?;
+        self.check_scan_quota()?;
+        match document.body {
+            DocumentBody::Invoice { .. } | DocumentBody::ImportedInvoice { .. } => {
+                applied.is_held = self.apply_invoice()?
             }
             DocumentBody::Open { .. } | DocumentBody::Limit(_) | DocumentBody::Amend(_) => self.apply_settings()?,
-            DocumentBody::CreditNote { amount, .. } => self.apply_credit_note(amount)?,
+            DocumentBody::CreditNote { amount, .. } => self.apply_credit(amount, Self::apply_credit_note)?,
             DocumentBody::Payment { amount, .. }
             | DocumentBody::DatedPayment { amount, .. }
-            | DocumentBody::Transfer { amount, .. } => self.apply_payment(amount)?,
+            | DocumentBody::Transfer { amount, .. } => self.apply_credit(amount, Self::apply_payment)?,
+            DocumentBody::BankPayment { amount, .. } => self.apply_credit(amount, Self::apply_bank_payment)?,
             DocumentBody::Acknowledgement { ref payment, .. } => self.apply_acknowledgement(payment)?,
-            DocumentBody::Hold { amount, reason, .. } => applied.has_overlap = self.apply_hold(amount, reason)?,
+            DocumentBody::Hold { amount, reason, .. } => self.apply_hold(amount, reason)?,
             DocumentBody::Release(ReleaseTarget::Hold) => self.apply_release()?,
             DocumentBody::Release(ReleaseTarget::Invoice) => self.apply_approval()?,
-            DocumentBody::Close => self.state.parties[self.issuer].is_open = false,
+            DocumentBody::Close => self.state.parties[issuer].is_open = false,
+            DocumentBody::Source { source, posted_through } => self.apply_source(source, posted_through)?,
+            DocumentBody::Statement(ref part) => self.apply_statement(part)?,
+            DocumentBody::PendingCredit(ref credit) => self.apply_pending_credit(credit)?,
+            DocumentBody::Dismissal => self.apply_dismissal()?,
+            DocumentBody::PostedThrough { day, first_day } => self.apply_posted_day(day, first_day)?,
+            DocumentBody::Cap { list, ref invoice, open, day } => self.apply_cap(list, invoice, open, day)?,
+            DocumentBody::Exclude { ref invoice, exclusion } => {
+                self.apply_limits(issuer, invoice, |limits| limits.exclusion = exclusion)?;
+            }
+            DocumentBody::ApproveIncrease { ref invoice, amount } => {
+                self.apply_limits(issuer.get_opposite(), invoice, |limits| {
+                    (limits.approved, limits.debited) = (Some(amount), Amount::ZERO)
+                })?;
+            }
+            DocumentBody::Finalize => self.state.finalize_early(self.entry, self.history),
         }
         Ok(applied)
     }
 
+    /// Refuses a document that may read all rows of an account, once its issuer's entries have read too many today.
+    fn check_scan_quota(&self) -> Result<(), Rejection> {
+        let may_scan = match &self.document.body {
+            DocumentBody::Amend(settings) => settings.iter().any(|setting| matches!(setting, Setting::PaymentRun(_))),
+            DocumentBody::Statement(part) => part.part_index == 0,
+            body => matches!(
+                body,
+                DocumentBody::Source { .. } | DocumentBody::PostedThrough { .. } | DocumentBody::Cap { .. }
+            ),
+        };
+        if may_scan && self.state.parties[self.issuer].is_scan_quota_used(self.entry.booked_at.get_date()) {
+            return Err(Rejection::Invalid("this firm's statements have read too many rows on this UTC day".into()));
+        }
+        Ok(())
+    }
+
     fn apply_settings(&mut self) -> Result<(), Rejection> {
         let mut party = self.state.parties[self.issuer].clone();
-        self.document.get_settings().into_iter().for_each(|setting| party.apply_setting(setting, self.booked_at));
+        self.document.get_settings().into_iter().for_each(|setting| party.apply_setting(setting, self.entry.booked_at));
         if party.is_open || party.profile != Profile::default() {
             self.check_profile(&party.profile)?;
         }
         let old_terms = self.state.get_set_off_terms();
         let terms = party.set_off.intersect_terms(self.state.parties[self.issuer.get_opposite()].set_off);
         if (SetOffTerms { is_enabled: old_terms.is_enabled, ..terms }) != old_terms {
-            if party.count_timing_change(self.booked_at.get_date()) > MAX_DAILY_TIMING_CHANGES {
+            if party.count_timing_change(self.entry.booked_at.get_date()) > MAX_DAILY_TIMING_CHANGES {
                 return Err(Rejection::Invalid(format!(
                     "after_due_date and delay_hours can change at most {MAX_DAILY_TIMING_CHANGES} times per UTC day"
                 )));
             }
             self.get_allocator().change_terms(terms);
         }
-        self.state.parties[self.issuer] = party;
+        let (creditor, has_payment_run) = (self.issuer.get_opposite(), party.has_payment_run);
+        if std::mem::replace(&mut self.state.parties[self.issuer], party).has_payment_run != has_payment_run {
+            let mut allocator = self.get_allocator();
+            allocator.items.get_account_mut(creditor).has_payment_run = has_payment_run;
+            allocator.review_pending_credits(creditor);
+            allocator.review_account(creditor);
+        }
         Ok(())
     }
 
@@ -80,24 +118,51 @@ impl DocumentRules<'_> {
         }
     }
 
-    /// Returns whether `invoice` is held until approved.
-    fn apply_invoice(&mut self, invoice: Item) -> Result<bool, Rejection> {
-        if !self.state.is_open() {
-            return Err(Rejection::NotOpen);
+    /// Returns whether the invoice is held until approved.
+    fn apply_invoice(&mut self) -> Result<bool, Rejection> {
+        let (debtor, booked_at, number) = (self.issuer.get_opposite(), self.entry.booked_at, &self.document.number);
+        let saved = SavedInvoice::from_document(self.state.head.entry_count + 1, booked_at, self.document);
+        let Some(saved) = saved.filter(|_| self.state.is_open()) else { return Err(Rejection::NotOpen) };
+        let question = self.find_recorded_credit(true);
+        let mut invoice = self.build_invoice(saved, question.is_some())?;
+        if !matches!(self.document.body, DocumentBody::ImportedInvoice { is_listed: true, .. }) {
+            self.state.raise_debt(debtor, saved.amount)?;
+        } else if self.state.get_over_limit_amount(debtor) + saved.amount <= Amount::MAX {
+            self.state.add_debt_within_limit(debtor, Total(saved.amount.0.into()));
+        } else {
+            return Err(Rejection::Invalid(format!("the debt would exceed its limit by more than {}", Amount::MAX)));
         }
-        let (debtor, amount) = (self.issuer.get_opposite(), invoice.remainder);
-        self.state.raise_debt(debtor, amount)?;
-        let is_unapproved = self.state.parties[debtor].approve_or_hold(amount, self.booked_at.get_date());
+        let is_unapproved = self.state.parties[debtor].approve_or_hold(saved.amount, booked_at.get_date());
         if is_unapproved {
-            self.add_version_1_hold(debtor, amount);
+            self.add_version_1_hold(debtor, saved.amount);
         }
-        self.get_allocator().add_invoice(Item { is_unapproved, ..invoice });
+        invoice.is_unapproved = is_unapproved;
+        let mut allocator = self.get_allocator();
+        question.iter().for_each(|question| allocator.end_record(question));
+        allocator.add_invoice(invoice, number);
         Ok(is_unapproved)
+    }
+
+    /// Books a payment or a credit note with `apply`, and ends the pending credit or question that it records.
+    fn apply_credit(
+        &mut self,
+        amount: Amount,
+        apply: fn(&mut Self, Amount) -> Result<(), Rejection>,
+    ) -> Result<(), Rejection> {
+        let recorded = self.find_recorded_credit(false);
+        self.check_credit_route(recorded.as_ref().is_some_and(|record| record.is_question))?;
+        apply(self, amount)?;
+        recorded.iter().for_each(|record| self.get_allocator().end_record(record));
+        let today = self.entry.booked_at.get_date();
+        let last_date = &mut self.state.items.last_credit_dates[self.issuer];
+        *last_date = Some(self.document.get_date().map_or(today, |date| date.min(today))).max(*last_date);
+        Ok(())
     }
 
     fn apply_credit_note(&mut self, amount: Amount) -> Result<(), Rejection> {
         let (issuer, named) = (self.issuer, self.document.get_named_invoices().first());
-        let invoice = named.map(|number| find_invoice(self.history, issuer, number)).transpose()?;
+        let invoice =
+            named.map(|number| find_invoice(self.history, issuer, number)).transpose()?.map(|(invoice, _)| invoice);
         if let Some((number, invoice)) = named.zip(invoice).filter(|_| !self.state.has_version_1_rules()) {
             let uncredited_amount = invoice.amount - self.get_allocator().get_credited_amount(issuer, invoice.id);
             if amount > uncredited_amount {
@@ -137,6 +202,20 @@ impl DocumentRules<'_> {
         Ok(())
     }
 
+    fn apply_bank_payment(&mut self, amount: Amount) -> Result<(), Rejection> {
+        let (issuer, numbers) = (self.issuer, self.document.get_named_invoices());
+        let invoices =
+            numbers.iter().filter_map(|number| Some(find_invoice(self.history, issuer, number).ok()?.0.id)).collect();
+        let announcement = self.find_open_announcement().ok().flatten().map(|(hold, _)| hold);
+        self.state.add_debt_within_limit(issuer, Total(amount.0.into()));
+        self.get_allocator().apply_credit(
+            issuer,
+            amount,
+            &CreditTarget { invoices, announcement, reason: HoldReason::Payment },
+        );
+        Ok(())
+    }
+
     /// Returns the announcement that a payment of version 2 ends without naming it: one with its number or amount.
     fn match_announcement(&mut self, amount: Amount, invoices: &[ItemId]) -> Option<HoldId> {
         let creditor = self.issuer;
@@ -160,7 +239,9 @@ impl DocumentRules<'_> {
 
     /// Returns the announcement that the document names, with its original amount. It fails unless that is open.
     fn find_open_announcement(&mut self) -> Result<Option<(HoldId, Amount)>, Rejection> {
-        let Some(key) = self.document.get_implied_release_key(self.issuer) else { return Ok(None) };
+        let Some(number) = self.document.get_announcement() else { return Ok(None) };
+        let key =
+            DocumentKey { issuer: self.issuer.get_opposite(), kind: DocumentKind::Release, number: number.into() };
         let announced =
             find_hold(self.history, key.issuer, &key.number).filter(|(hold, _)| hold.reason == HoldReason::Payment);
         let cause = match (announced, self.history.find_document(&key).map(|record| record.document)) {
@@ -183,8 +264,32 @@ impl DocumentRules<'_> {
         Err(Rejection::Invalid(format!("announcement {:?} {cause}", key.number)))
     }
 
-    /// Returns the value of [`Applied::has_overlap`].
-    fn apply_hold(&mut self, amount: Amount, reason: HoldReason) -> Result<bool, Rejection> {
+    /// An announcement first finalizes its issuer's provisional amount, which a refusal must leave as it was.
+    fn apply_hold(&mut self, amount: Amount, reason: HoldReason) -> Result<(), Rejection> {
+        let (issuer, document, entry) = (self.issuer, self.document, self.entry);
+        let (creditor, is_announcement) = (reason.get_creditor(issuer), reason == HoldReason::Payment);
+        let debtor = creditor.get_opposite();
+        // While lifts are provisional, they name no invoice that a dispute could take from them.
+        let competes_with_lifts =
+            entry.rules == EntryRules::Version7 && (is_announcement || !self.state.allows_corrections());
+        if competes_with_lifts && self.state.get_lifted_claims(debtor) > Amount::ZERO {
+            let (state, history) = (&mut self.state.clone(), &mut Unobserved(self.history));
+            if is_announcement {
+                state.finalize_debt(debtor, true, entry, history);
+            }
+            let old_amount = state.items.clearable[creditor].get_amount();
+            DocumentRules { state, history, issuer, document, entry }.add_hold(amount, reason)?;
+            if state.items.clearable[creditor].get_amount() < old_amount.min(state.get_lifted_claims(debtor)) {
+                return Err(Rejection::Blocked);
+            }
+            if is_announcement {
+                self.state.finalize_debt(debtor, true, entry, self.history);
+            }
+        }
+        self.add_hold(amount, reason)
+    }
+
+    fn add_hold(&mut self, amount: Amount, reason: HoldReason) -> Result<(), Rejection> {
         let hold = HoldId { sequence: self.state.head.entry_count + 1, issuer: self.issuer, reason };
         let invoices = self.find_named_invoices(hold.get_creditor())?;
         let plan = self.get_allocator().plan_hold(hold, amount, &invoices);
@@ -195,9 +300,9 @@ impl DocumentRules<'_> {
             Some(_) => self.add_version_1_hold(self.issuer, amount),
             None => self.check_hold(hold, amount, &plan)?,
         }
-        let has_overlap = !reason.is_of_creditor() && plan.overlaps_unreconciled_hold();
-        self.get_allocator().add_hold(hold, plan);
-        Ok(has_overlap)
+        let number = &self.document.number;
+        self.get_allocator().add_hold(hold, number, plan);
+        Ok(())
     }
 
     /// A dispute covers what is left of its invoices. An announcement must be covered in full, or its issuer would pay
@@ -220,19 +325,22 @@ impl DocumentRules<'_> {
                 "amount {amount} exceeds the {} that is owed and not held: the rest is {causes}",
                 plan.amount
             )),
-            _ if self.needs_reserved_debt(debtor, plan) => Rejection::Blocked,
+            _ if self.entry.rules != EntryRules::Version7 && self.needs_reserved_debt(debtor, plan) => {
+                Rejection::Blocked
+            }
             _ => return Ok(()),
         })
     }
 
-    /// Returns whether the open reservations of the debt of `debtor` may pay a part of `plan`. They pay immature
+    /// Up to version 6: returns whether the open reservations of the debt of `debtor` may pay a part of `plan`. They pay immature
     /// invoices last, which counts from version 4 on.
     fn needs_reserved_debt(&self, debtor: Side, plan: &HoldPlan) -> bool {
         let reserved_amount = self.state.get_reserved_amount(debtor);
         let spare_amount = self.state.get_debt(debtor) - self.state.get_held_amount(debtor) - reserved_amount;
-        let mature_amount = plan.get_excluded_amount(|item| !item.is_immature || self.rules == EntryRules::Version3);
+        let mature_amount =
+            plan.get_excluded_amount(|item| !item.is_immature || self.entry.rules == EntryRules::Version3);
         reserved_amount > Amount::ZERO
-            && (mature_amount > self.state.get_liftable_amount(debtor)
+            && (mature_amount > self.state.get_version_6_liftable_amount(debtor)
                 || plan.get_excluded_amount(|_| true) > spare_amount.max(Amount::ZERO))
     }
 
@@ -250,8 +358,8 @@ impl DocumentRules<'_> {
 
     fn apply_approval(&mut self) -> Result<(), Rejection> {
         let (creditor, number) = (self.issuer.get_opposite(), &self.document.number);
-        let invoice = find_invoice(self.history, creditor, number)?;
-        if !invoice.is_held {
+        let (invoice, is_held) = find_invoice(self.history, creditor, number)?;
+        if !is_held {
             return Err(Rejection::Invalid(format!("number {number:?} names no invoice that awaits approval")));
         }
         match self.get_allocator().find_item(creditor, invoice.id) {
@@ -274,39 +382,31 @@ impl DocumentRules<'_> {
         }
     }
 
-    fn get_allocator(&mut self) -> Allocator<'_> {
-        self.state.get_allocator(self.booked_at, self.rules, self.history)
+    pub fn get_allocator(&mut self) -> Allocator<'_> {
+        self.state.get_allocator(self.entry, self.history)
     }
 
     fn find_named_invoices(&mut self, issuer: Side) -> Result<Vec<ItemId>, Rejection> {
         self.document
             .get_named_invoices()
             .iter()
-            .map(|number| Ok(find_invoice(self.history, issuer, number)?.id))
+            .map(|number| Ok(find_invoice(self.history, issuer, number)?.0.id))
             .collect()
     }
 }
 
-/// An invoice as its entry has it.
-#[derive(Clone, Copy)]
-pub(super) struct SavedInvoice {
-    pub id: ItemId,
-    amount: Amount,
-    is_held: bool,
-}
-
-pub(super) fn find_invoice(history: &mut dyn History, issuer: Side, number: &str) -> Result<SavedInvoice, Rejection> {
-    let key = DocumentKey { issuer, kind: DocumentKind::Invoice, number: number.into() };
-    if let Some(DocumentRecord { sequence, booked_at, document, is_held }) = history.find_document(&key)
-        && let DocumentBody::Invoice { amount, issue_date, due_date } = document.body
-    {
-        return Ok(SavedInvoice {
-            id: ItemId::from_invoice(sequence, booked_at, due_date.or(issue_date)),
-            amount,
-            is_held,
-        });
-    }
-    Err(Rejection::Invalid(format!("invoice {number:?} is not on this trustline")))
+/// Returns the invoice of `issuer` with `number`, open or not, and whether it exceeded the daily approval limit.
+pub(super) fn find_invoice(
+    history: &mut dyn History,
+    issuer: Side,
+    number: &str,
+) -> Result<(SavedInvoice, bool), Rejection> {
+    let record = history.find_document(&DocumentKey { issuer, kind: DocumentKind::Invoice, number: number.into() });
+    record
+        .and_then(|record| {
+            Some((SavedInvoice::from_document(record.sequence, record.booked_at, &record.document)?, record.is_held))
+        })
+        .ok_or_else(|| Rejection::Invalid(format!("invoice {number:?} is not on this trustline")))
 }
 
 /// Returns the hold of `issuer` with `number`, open or not, and its original amount.

@@ -84,7 +84,8 @@ impl Participant {
         lift.token = Some(token);
         lift.set_edge(Direction::Downstream, link, EdgeStage::Offered);
         let upstream_tag = upstream_trustline.map(|trustline| self.apply_mask(lift_id, trustline.0));
-        let reserve = Reserve { lift_id, amount, position, hop_count, extension_seconds, upstream_tag, token };
+        let reserve =
+            Reserve { extension_seconds, upstream_tag, token, ..Reserve::new(lift_id, amount, position, hop_count) };
         self.outputs.push_back(LiftOutput::Offer(link, reserve));
     }
 

@@ -97,7 +97,7 @@ impl Fixture {
             Reserve::new(self.reserve.lift_id, AMOUNT, (self.reserve.position + LAST) % HOP_COUNT, HOP_COUNT);
         let (debtor, reserve) =
             if link == DOWNSTREAM { (Side::Follower, self.reserve) } else { (Side::Sequencer, upstream) };
-        self.reservations.insert(link, Reservation { sequence: 1, booked_at: self.now, debtor, reserve });
+        self.reservations.insert(link, Reservation::new(1, self.now, debtor.get_opposite(), reserve));
         self.participant.handle_reserved(self.now, link, &self.reservations[&link])
     }
 

@@ -80,6 +80,7 @@ impl UnsavedDocument {
             (DocumentKind::Release, _) => (UnsavedKind::Release, None),
             (DocumentKind::Approval, _) => (UnsavedKind::Approval, payable),
             (DocumentKind::Close, _) => (UnsavedKind::Close, None),
+            _ => (UnsavedKind::Limit, None),
         };
         let approved = Some(&document.number).filter(|_| document.get_kind() == DocumentKind::Approval);
         Self {

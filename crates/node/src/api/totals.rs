@@ -1,6 +1,5 @@
 //! What a firm is owed and owes. Each trustline, the status and the metrics take their totals from here.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -10,7 +9,6 @@ use utoipa::ToSchema;
 
 use super::{ApiError, AppState};
 use crate::contacts::Contacts;
-use crate::store::Reader;
 
 /// The open invoices and unapplied credits of one trustline, or of all. Opposite invoices count in full until a set-off
 /// has paid them.
@@ -41,8 +39,6 @@ pub struct Totals {
 /// What the totals need besides the node.
 pub(super) struct TotalsContext {
     pub contacts: Arc<Contacts>,
-    /// The links on which both firms have free claims, because set-off is off, with the smaller of the two sums.
-    mutual_claims: BTreeMap<LinkId, Amount>,
 }
 
 impl Totals {
@@ -58,26 +54,16 @@ impl Totals {
 }
 
 impl TotalsContext {
-    /// Sums open invoices on another thread than the engine's, and only where the state has no total of them.
+    /// Reads the local settings.
     pub async fn read(state: &AppState) -> Result<Self, ApiError> {
-        let list_links = |node: &Node| -> Vec<_> {
-            node.iter_links().filter(|&link| node.get_trustline(link).record.state.may_have_mutual_claims()).collect()
-        };
-        let (links, mut mutual_claims) = (state.engine.look_up(list_links).await, BTreeMap::new());
-        if !links.is_empty() {
-            let sum_claims =
-                |ledger: &Reader| links.into_iter().map(|link| Ok((link, ledger.sum_mutual_claims(link)?))).collect();
-            mutual_claims = state.read_ledger(sum_claims).await?;
-        }
-        Ok(Self { contacts: state.contacts.get(), mutual_claims })
+        Ok(Self { contacts: state.contacts.get() })
     }
 
     /// Returns the totals of `link`.
     pub fn compute_totals(&self, node: &Node, link: LinkId) -> Totals {
         let view = node.get_trustline(link);
-        let mutual_claims = self.mutual_claims.get(&link).copied().unwrap_or_default();
         let split_claims = |creditor: Side| {
-            let claims = view.record.state.get_claims(creditor) + mutual_claims;
+            let claims = view.record.state.get_claims(creditor);
             let awaited = node.sum_awaited_set_offs(link, creditor.get_opposite());
             (claims - awaited, awaited)
         };

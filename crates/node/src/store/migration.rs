@@ -1,10 +1,9 @@
 //! Converts a ledger of an earlier format, with its lift log.
 //!
-//! Entries, refusals and splits keep their bytes. Format 1 lacks open invoices, so each trustline's
+//! Entries, refusals and splits keep their bytes. Each trustline's
 //! state is computed again from its log, and must reach the stored head.
 
 use std::collections::BTreeMap;
-use std::fmt::Display;
 use std::path::Path;
 
 use rusqlite::types::FromSql;
@@ -13,12 +12,12 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::{
-    Document, DocumentKey, DocumentKind, Head, Replay, Side, SignedHead, TrustlineRecordV2, TrustlineRecordV3,
-    TrustlineRecordV4,
+    Document, DocumentKey, DocumentKind, Head, Side, SignedHead, TrustlineRecordV2, TrustlineRecordV3,
+    TrustlineRecordV4, TrustlineRecordV5,
 };
 use sinbrook_protocol::lift::{LiftRecord, LiftRecordV1};
 use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord, Write};
-use sinbrook_protocol::{Amount, Date, LinkId, PublicKey, Time, TrustlineId};
+use sinbrook_protocol::{Amount, Date, LinkId, PublicKey, Time};
 use sinbrook_sqlite::row_store::TABLE as ROW_TABLE;
 
 use super::StoreError;
@@ -89,12 +88,15 @@ pub(super) fn migrate_records(
         1 => {
             connection.execute_batch(ROW_TABLE)?;
             for (link, record) in migrate_lifts::<TrustlineRecordV1, LiftRecordV1>(connection, log_bytes)? {
-                migrate_trustline(connection, link, record)?;
+                let TrustlineRecordV1 { peer_key, dial_address, head, peer_head, .. } = record;
+                let record = TrustlineRecord::from_head(peer_key, dial_address, head, peer_head);
+                rebuild_trustline(connection, link, record, Some(read_wall_clock()))?;
             }
         }
         2 => convert_records::<TrustlineRecordV2>(connection, log_bytes)?,
         3 => convert_records::<TrustlineRecordV3>(connection, log_bytes)?,
-        _ => convert_records::<TrustlineRecordV4>(connection, log_bytes)?,
+        4 => convert_records::<TrustlineRecordV4>(connection, log_bytes)?,
+        _ => convert_records::<TrustlineRecordV5>(connection, log_bytes)?,
     }
     Ok(connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
 }
@@ -103,8 +105,9 @@ fn convert_records<T: DeserializeOwned + Into<TrustlineRecord>>(
     connection: &Connection,
     log_bytes: &[u8],
 ) -> Result<(), StoreError> {
-    let records = migrate_lifts::<T, LiftRecord>(connection, log_bytes)?.into_iter();
-    apply_writes(connection, records.map(|(link, record)| Write::Trustline(link, Box::new(record.into()))))
+    let mut records = migrate_lifts::<T, LiftRecord>(connection, log_bytes)?.into_iter();
+    connection.execute_batch("DELETE FROM open_items")?;
+    records.try_for_each(|(link, record)| rebuild_trustline(connection, link, record.into(), None))
 }
 
 /// Refuses a ledger of format 1 in `data_directory` that has an open lift whose deadlines have not passed at `now`.
@@ -166,29 +169,22 @@ fn read_table<C: FromSql, K: Ord, V: DeserializeOwned>(
     statement.query_and_then([], |row| Ok((build_key(row.get(0)?), decode_record(row, 1)?)))?.collect()
 }
 
-fn migrate_trustline(connection: &Connection, link: LinkId, record: TrustlineRecordV1) -> Result<(), StoreError> {
-    let TrustlineRecordV1 { peer_key, dial_address, head, peer_head, .. } = record;
-    let build_error = |cause: &dyn Display| StoreError::Corrupt(format!("the log with {peer_key} is invalid: {cause}"));
-    // A ledger has no trustline ids. Only the hash of the first entry depends on the id, and that hash is stored.
-    let mut replay = Replay::new(TrustlineId([0; 16]));
+/// Computes the state and the rows of `record` from its log. See [`TrustlineRecord::rebuild_state`] for `now`.
+fn rebuild_trustline(
+    connection: &Connection,
+    link: LinkId,
+    mut record: TrustlineRecord,
+    now: Option<Time>,
+) -> Result<(), StoreError> {
     let mut statement =
         connection.prepare_cached("SELECT record FROM entries WHERE key BETWEEN ? AND ? ORDER BY key")?;
-    let keys = [1, head.entry_count].map(|sequence| get_entry_key(link, sequence));
-    for stored in statement.query_and_then(keys, |row| decode_record::<StoredEntry>(row, 0))? {
-        let stored = stored?;
-        replay.apply(&stored.entry).map_err(|rejection| build_error(&rejection))?;
-        if stored.sequence == 1 {
-            replay.state.head = stored.get_head();
-        }
-    }
-    let uncovered_announcements = replay.list_uncovered_announcements(read_wall_clock());
-    let mut state = replay.into_state();
-    if head.entry_count > 0 && state.head != head {
-        return Err(build_error(&format!("its entries do not lead to the hash of entry {}", head.entry_count)));
-    }
-    state.head = head;
-    let items = Write::Items(link, state.take_item_changes());
-    let record =
-        TrustlineRecord { dial_address, peer_head, uncovered_announcements, ..TrustlineRecord::new(peer_key, state) };
-    apply_writes(connection, [items, Write::Trustline(link, Box::new(record))])
+    let (keys, mut read_error) =
+        ([1, record.state.head.entry_count].map(|sequence| get_entry_key(link, sequence)), None);
+    let entries = statement.query_and_then(keys, |row| decode_record::<StoredEntry>(row, 0))?;
+    let result =
+        record.rebuild_state(entries.map_while(|stored| stored.map_err(|error| read_error = Some(error)).ok()), now);
+    read_error.map_or(Ok(()), Err)?;
+    let rows =
+        result.map_err(|cause| StoreError::Corrupt(format!("the log with {} is invalid: {cause}", record.peer_key)))?;
+    apply_writes(connection, [Write::Items(link, rows), Write::Trustline(link, Box::new(record))])
 }

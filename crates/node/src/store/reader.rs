@@ -13,7 +13,7 @@ use sinbrook_protocol::ledger::{DocumentKey, DocumentKind, DocumentRecord, Posit
 use sinbrook_protocol::lift::LiftRecord;
 use sinbrook_protocol::lift::Split;
 use sinbrook_protocol::storage::{Archive, Refusal, StoredEntry, StoredState, TrustlineRecord};
-use sinbrook_protocol::{Amount, LinkId};
+use sinbrook_protocol::LinkId;
 use sinbrook_sqlite::row_store;
 
 use super::StoreError;
@@ -59,13 +59,6 @@ impl Reader {
     /// Returns one trustline.
     pub fn read_trustline(&self, link: LinkId) -> Result<Option<TrustlineRecord>, StoreError> {
         self.read_durable(|overlay| self.query_trustline(overlay, link))
-    }
-
-    /// See [`TrustlineState::sum_mutual_claims`](sinbrook_protocol::ledger::TrustlineState::sum_mutual_claims).
-    pub fn sum_mutual_claims(&self, link: LinkId) -> Result<Amount, StoreError> {
-        let read_rows = |queue, from, limit| self.read_rows(link, queue, from, limit);
-        let sum_claims = |record: TrustlineRecord| record.state.sum_mutual_claims(&read_rows);
-        self.read_durable(|overlay| Ok(self.query_trustline(overlay, link)?.map_or(Amount::ZERO, sum_claims)))
     }
 
     /// Returns up to `limit` consecutive confirmed entries of `link`, starting at `first_sequence`.

@@ -257,7 +257,8 @@ impl<'a> Replay<'a> {
                     format!("the {side:?}'s key is replaced, but no client requested it"),
                 );
             }
-            Operation::Mature => self.account.update_maturities(),
+            Operation::Mature | Operation::SetOff { .. } => self.account.update_maturities(),
+            Operation::Unlock(_) => {}
             Operation::Upgrade { .. } => {}
         }
         let has_set_off = self.account.finish_entry();

@@ -91,7 +91,7 @@ fn assert_rows_explain_state(state: &TrustlineState, rows: &BTreeMap<(Queue, Pos
     let (mut remainders, mut held_amounts) = (Sides::<Amount>::default(), Sides::<Amount>::default());
     let (mut shares, mut listed_shares) = (Vec::new(), Vec::new());
     for ((_, position), row) in rows {
-        if let Row::Hold(invoices) = row {
+        if let Row::Hold(sinbrook_protocol::ledger::HoldRow { invoices, .. }) = row {
             listed_shares.extend(invoices.iter().map(|id| (position.sequence, id.sequence)));
         } else if let Row::Item(item) = row {
             assert!(item.remainder > Amount::ZERO && item.shares.iter().all(|share| share.amount > Amount::ZERO));

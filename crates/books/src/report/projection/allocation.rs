@@ -100,6 +100,7 @@ impl History for Recorder<'_> {
             ItemEvent::Credited { invoice, amount } => self.credit_settled_part(invoice.sequence, amount),
             ItemEvent::Paid { source, item, amount } => self.record_payment(source, item, amount),
             ItemEvent::Held { hold, invoice, change } => self.update_hold(hold, self.get_id(invoice.sequence), change),
+            _ => Ok(()),
         };
         self.error.keep_error(result);
     }

@@ -21,10 +21,7 @@ fn create_log(rules: EntryRules) -> Log {
 }
 
 fn get_claims(log: &Log) -> [i64; 2] {
-    let state = &log.replay.state;
-    let mutual_amount =
-        if state.may_have_mutual_claims() { state.sum_mutual_claims(&|_, _, _| Vec::new()) } else { Amount::ZERO };
-    [SELLER, BUYER].map(|creditor| (state.get_claims(creditor) + mutual_amount).0)
+    [SELLER, BUYER].map(|creditor| log.replay.state.get_claims(creditor).0)
 }
 
 #[test]

@@ -1,0 +1,206 @@
+//! Pending credits and questions: news of money that the source does not have yet.
+
+use serde::{Deserialize, Serialize};
+
+use super::account::MAX_POSTED_AGE_DAYS;
+use super::{Allocator, HoldId, ItemEvent, ItemId, Position, Queue, Row, SavedInvoice, take_amount};
+use crate::{Amount, CreditOrigin, HoldReason, PendingCredit, Side, Source};
+
+/// An open pending credit or question.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingRecord {
+    /// The sequence number of its entry, or of the hold from which it is converted.
+    pub sequence: u64,
+    /// The creditor of its account.
+    pub creditor: Side,
+    /// The number of its document.
+    pub number: String,
+    /// The content of its document.
+    pub credit: PendingCredit,
+    /// It awaits the owner's decision.
+    pub is_question: bool,
+    /// The rows of [`Queue::Named`] that count it, each with the part that the debtor's own debit pays of that invoice.
+    names: Vec<(Position, Amount)>,
+}
+
+impl PendingRecord {
+    /// Returns the side that has issued it.
+    pub fn get_issuer(&self) -> Side {
+        self.credit.origin.get_creditor(self.creditor)
+    }
+
+    /// Returns its position in its queue.
+    pub fn get_position(&self) -> Position {
+        Position { rank: self.credit.day.0, sequence: self.sequence }
+    }
+
+    fn get_key(&self) -> (Queue, Position) {
+        (Queue::from_pending(self.creditor, self.is_question), self.get_position())
+    }
+
+    fn get_deduction(&self) -> Amount {
+        if self.credit.origin == CreditOrigin::UnclearDebit { Amount::ZERO } else { self.credit.amount }
+    }
+}
+
+impl Allocator<'_> {
+    /// Adds the entry's pending credit. `invoices` has the saved invoice of each number that it names.
+    pub fn add_pending_credit(
+        &mut self,
+        creditor: Side,
+        number: &str,
+        credit: &PendingCredit,
+        invoices: &[Option<SavedInvoice>],
+    ) {
+        let mut names: Vec<(Position, Amount)> = Vec::new();
+        let (mut ids, mut rest) = (Vec::new(), credit.amount);
+        for (number, invoice) in credit.invoices.iter().zip(invoices) {
+            let position = Position::from_number(number);
+            if names.iter().all(|(other, _)| *other != position) {
+                let invoice_paid = invoice.filter(|_| credit.origin == CreditOrigin::OwnDebit);
+                let unpaid_amount = invoice_paid.map_or(rest, |invoice| self.get_ceiling(creditor, &invoice));
+                names.push((position, take_amount(&mut rest, unpaid_amount)));
+                ids.push(invoice.map(|invoice| invoice.id));
+            }
+        }
+        let (sequence, is_question) = (self.sequence, credit.origin.is_question());
+        let record =
+            PendingRecord { sequence, creditor, number: number.into(), credit: credit.clone(), is_question, names };
+        self.insert_record(&record, &ids);
+        if credit.origin == CreditOrigin::OwnDebit {
+            let sequences: Vec<_> = ids.iter().flatten().map(|id| id.sequence).collect();
+            self.mark_overpaid_invoices(creditor, &sequences, rest);
+        }
+        if !is_question {
+            self.review_record(record);
+        }
+    }
+
+    /// Returns the open record of the entry `sequence`, whose document is `credit`.
+    pub fn find_pending_record(&self, creditor: Side, sequence: u64, credit: &PendingCredit) -> Option<PendingRecord> {
+        let position = Position { rank: credit.day.0, sequence };
+        let find_in = |is_question| self.find_row((Queue::from_pending(creditor, is_question), position));
+        [false, true].into_iter().find_map(find_in)?.into_pending_record()
+    }
+
+    /// Ends `record`.
+    pub fn end_record(&mut self, record: &PendingRecord) {
+        for &(position, _) in &record.names {
+            self.change_named_amount(record.creditor, position, None, -record.get_deduction());
+        }
+        self.store_record(record, false);
+        self.history.record_event(ItemEvent::PendingEnded(record));
+    }
+
+    /// Returns the sum of the pending credits that name the invoice `id`, which is about to be added under the
+    /// number with `position`.
+    pub(super) fn link_named_invoice(&mut self, creditor: Side, position: Position, id: ItemId) -> Amount {
+        let key = (Queue::Named(creditor), position);
+        match self.find_row(key) {
+            Some(Row::Named(amount, invoice)) if invoice.is_none_or(|other| other == id) => {
+                self.items.changes.write_row(key, Some(Row::Named(amount, Some(id))));
+                amount
+            }
+            _ => Amount::ZERO,
+        }
+    }
+
+    /// Ends the pending credits on the account of `creditor` that its source covers.
+    pub(super) fn review_records(&mut self, creditor: Side) {
+        let are_questions_covered = self.items.get_source(creditor) == Source::Books;
+        for is_question in [true, false].into_iter().filter(|is_question| are_questions_covered || !is_question) {
+            self.scan_rows(Queue::from_pending(creditor, is_question), |allocator, _, row| {
+                row.into_pending_record().into_iter().for_each(|record| allocator.review_record(record));
+            });
+        }
+    }
+
+    /// Ends the debtor's own debits whose invoices are all closed, after a typed payment has recorded their money.
+    pub(super) fn end_recorded_debits(&mut self, creditor: Side) {
+        self.scan_rows(Queue::Pending(creditor), |allocator, _, row| {
+            let Some(record) = row.into_pending_record() else { return };
+            let is_closed = |&(position, _): &(Position, Amount)| {
+                let id = allocator.find_named_invoice(creditor, position);
+                id.is_some_and(|id| allocator.find_item(creditor, id).is_none_or(|item| item.remainder == Amount::ZERO))
+            };
+            let is_named_debit = record.credit.origin == CreditOrigin::OwnDebit && !record.names.is_empty();
+            if is_named_debit && record.names.iter().all(is_closed) {
+                allocator.end_record(&record);
+            }
+        });
+    }
+
+    /// Replaces each hold that an earlier release has derived by a pending credit of the booking day.
+    pub(super) fn convert_derived_holds(&mut self, creditor: Side) {
+        self.scan_rows(Queue::Disputes(creditor), |allocator, Position { sequence, .. }, row| {
+            let Row::Hold(row) = row else { return };
+            let Some((number, reason)): Option<(String, HoldReason)> = row.derived else { return };
+            let shares = allocator.release_hold(HoldId { sequence, issuer: creditor, reason });
+            let (amount, day) = (shares.iter().map(|(_, amount)| *amount).sum(), allocator.booked_at.get_date());
+            let credit =
+                PendingCredit { amount, day, invoices: Vec::new(), origin: CreditOrigin::DerivedHold, text: None };
+            // A row has no number, so these names get positions that no number has.
+            let names =
+                shares.iter().map(|(id, _)| (Position { rank: -1, sequence: id.sequence }, Amount::ZERO)).collect();
+            let ids: Vec<_> = shares.iter().map(|(id, _)| Some(*id)).collect();
+            allocator
+                .insert_record(&PendingRecord { sequence, creditor, number, credit, is_question: false, names }, &ids);
+        });
+    }
+
+    fn review_record(&mut self, mut record: PendingRecord) {
+        let (PendingCredit { day, origin, .. }, today) = (&record.credit, self.booked_at.get_date());
+        let account = self.items.get_account_mut(record.creditor);
+        // The creditor of a typed account need never post a day.
+        let expiry_date = (*origin == CreditOrigin::OwnDebit && account.source == Source::Typed)
+            .then(|| day.add_days(MAX_POSTED_AGE_DAYS + 1));
+        if Some(*day) > account.posted_through && expiry_date.is_none_or(|date| today < date) {
+            return expiry_date.into_iter().for_each(|date| account.schedule_review(date));
+        }
+        if *origin == CreditOrigin::TypedPayment && account.source == Source::Bank {
+            self.store_record(&record, false);
+            record.is_question = true;
+            self.store_record(&record, true);
+            return self.history.record_event(ItemEvent::PendingAdded(&record));
+        }
+        // The creditor controls the posted day, so the debtor's report keeps bounding the invoices that it names.
+        for &(position, part) in record.names.iter().filter(|_| *origin == CreditOrigin::OwnDebit) {
+            let id = self.find_named_invoice(record.creditor, position);
+            self.change_invoice_limits(record.creditor, id, |limits| limits.debited += part);
+        }
+        self.end_record(&record);
+    }
+
+    fn insert_record(&mut self, record: &PendingRecord, ids: &[Option<ItemId>]) {
+        self.store_record(record, true);
+        for (&(position, _), &id) in record.names.iter().zip(ids) {
+            self.change_named_amount(record.creditor, position, id, record.get_deduction());
+        }
+        self.history.record_event(ItemEvent::PendingAdded(record));
+    }
+
+    /// Writes or deletes the row of `record`, and keeps the totals.
+    fn store_record(&mut self, record: &PendingRecord, is_open: bool) {
+        let (account, step) = (self.items.get_account_mut(record.creditor), if is_open { 1 } else { -1 });
+        account.pending.0 += i128::from(step) * i128::from(record.get_deduction().0);
+        let count = &mut account.pending_counts[record.get_issuer()];
+        *count = count.saturating_add_signed(step);
+        account.question_count = account.question_count.saturating_add_signed(step * i32::from(record.is_question));
+        self.items.changes.write_row(record.get_key(), is_open.then(|| Row::Pending(Box::new(record.clone()))));
+    }
+
+    fn find_named_invoice(&self, creditor: Side, position: Position) -> Option<ItemId> {
+        if let Row::Named(_, id) = self.find_row((Queue::Named(creditor), position))? { id } else { None }
+    }
+
+    /// Changes the sum of the pending credits that name the number with `position`, whose invoice may be `id`.
+    fn change_named_amount(&mut self, creditor: Side, position: Position, id: Option<ItemId>, change: Amount) {
+        let key = (Queue::Named(creditor), position);
+        let (old_amount, old_id) =
+            if let Some(Row::Named(amount, id)) = self.find_row(key) { (amount, id) } else { (Amount::ZERO, None) };
+        let (amount, id) = (old_amount + change, old_id.or(id));
+        self.items.changes.write_row(key, (amount > Amount::ZERO).then_some(Row::Named(amount, id)));
+        let change = if old_id.is_some() { change } else { amount };
+        self.change_invoice_limits(creditor, id, |limits| limits.pending = (limits.pending + change).max(Amount::ZERO));
+    }
+}

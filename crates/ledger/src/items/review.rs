@@ -1,0 +1,137 @@
+//! The changes that concern all invoices of an account: its source, its posted day, and the passing of days.
+
+use std::collections::BTreeMap;
+
+use super::{Allocator, Item, ItemEvent, Position, Queue, Row};
+use crate::{Amount, Date, Exclusion, HoldReason, Side, Source};
+
+/// The most days between an announcement and the day on which the source has its money.
+const MAX_TRANSFER_DAYS: i32 = 5;
+
+impl Allocator<'_> {
+    /// Changes the source of the account of `creditor`. [`Self::review_account`] must follow.
+    pub fn change_source(&mut self, creditor: Side, source: Source) {
+        let (last_credit_date, debtor) = (self.items.last_credit_dates[creditor], creditor.get_opposite());
+        let account = self.items.get_account_mut(creditor);
+        let (old_source, statement_day) = (account.source, account.get_statement_day(creditor));
+        if source == old_source {
+            return;
+        }
+        account.source = source;
+        account.required_day = last_credit_date.max(account.posted_through).filter(|_| source == Source::Books);
+        if source == Source::Books {
+            account.posted_through = statement_day;
+        } else if old_source == Source::Books {
+            self.update_invoices(creditor, Vec::new(), |_, invoice| {
+                let is_covered = Some(invoice.issue_date) <= statement_day;
+                invoice.change_limits(|limits| {
+                    let is_late = !std::mem::take(&mut limits.is_stated) && is_covered;
+                    limits.exclusion = limits.exclusion.or(is_late.then_some(Exclusion::Late));
+                });
+            });
+        }
+        let queue = if old_source == Source::Typed { Queue::Free(debtor) } else { Queue::Credits(debtor) };
+        while (source == Source::Typed || old_source == Source::Typed)
+            && let Some(mut credit) = self.load_item(queue, 0).filter(|item| item.id.is_credit())
+        {
+            self.update_item(&mut credit, |_, credit| {
+                credit.change_limits(|limits| limits.is_retained = source != Source::Typed)
+            });
+        }
+    }
+
+    /// Makes `day` the posted day of the account of `creditor`, unless that is later. [`Self::review_account`] must
+    /// follow, after the pending credits have been reviewed here.
+    pub fn advance_posted_day(&mut self, creditor: Side, day: Date) {
+        let account = self.items.get_account_mut(creditor);
+        if Some(day) > account.posted_through {
+            (account.posted_through, account.withdrawn_credit) = (Some(day), Amount::ZERO);
+        }
+        self.review_pending_credits(creditor);
+        self.convert_derived_holds(creditor);
+    }
+
+    /// Starts a review of the account of `creditor`, and ends the pending credits that its source covers.
+    pub fn review_pending_credits(&mut self, creditor: Side) {
+        self.items.get_account_mut(creditor).review_date = None;
+        self.review_records(creditor);
+    }
+
+    /// Evaluates all invoices of `creditor` again.
+    pub fn review_account(&mut self, creditor: Side) {
+        self.update_invoices(creditor, Vec::new(), |_, _| {});
+    }
+
+    /// Returns the open invoices of `creditor`, and the closed ones that still lower its clearable amount.
+    pub(super) fn read_invoices(&mut self, creditor: Side) -> Vec<Item> {
+        let queues = Queue::list_invoice_queues(creditor).into_iter();
+        let rows = queues.flat_map(|queue| self.read_rows(queue, Position::MIN, usize::MAX));
+        rows.filter_map(|(_, row)| row.into_item()).filter(|item| !item.id.is_credit()).collect()
+    }
+
+    /// Applies `change` to the invoices of [`Self::read_invoices`] and to the `closed` ones, and evaluates them.
+    pub(super) fn update_invoices(
+        &mut self,
+        creditor: Side,
+        closed: Vec<Item>,
+        change: impl FnMut(&mut Self, &mut Item),
+    ) {
+        let mut invoices = self.read_invoices(creditor);
+        invoices.extend(closed);
+        self.rewrite_invoices(creditor, invoices, change);
+    }
+
+    /// Applies `change` to `invoices` of `creditor`, and evaluates them. Only the rows that differ are written.
+    pub(super) fn rewrite_invoices(
+        &mut self,
+        creditor: Side,
+        invoices: Vec<Item>,
+        mut change: impl FnMut(&mut Self, &mut Item),
+    ) {
+        let (covered_sequence, today) = (self.find_last_covered_announcement(creditor), self.booked_at.get_date());
+        let mut rows = BTreeMap::new();
+        for old in invoices {
+            let mut invoice = old.clone();
+            change(self, &mut invoice);
+            self.lower_covered_announcements(&mut invoice, covered_sequence);
+            self.items.get_account_mut(creditor).evaluate_invoice(&mut invoice, today);
+            if invoice == old {
+                continue;
+            }
+            invoice.is_immature = invoice.id.get_maturity(self.terms) > self.booked_at;
+            self.items.count_item(&old, -1);
+            self.items.count_item(&invoice, 1);
+            self.history.record_event(ItemEvent::Changed(&invoice));
+            if invoice.remainder != old.remainder {
+                self.history
+                    .record_event(ItemEvent::Adjusted { item: &invoice, change: invoice.remainder - old.remainder });
+            }
+            rows.extend(old.get_key(self.terms).map(|key| (key, None)));
+            rows.extend(invoice.get_key(self.terms).map(|key| (key, Some(Row::Item(invoice)))));
+        }
+        self.items.changes.write_rows(rows);
+    }
+
+    /// Returns the sequence number of the last open announcement whose money the source has, if it was sent.
+    fn find_last_covered_announcement(&mut self, creditor: Side) -> u64 {
+        let (posted_day, mut last_sequence) = (self.items.get_posted_day(creditor), 0);
+        self.scan_rows(Queue::Announcements(creditor), |_, position, row| {
+            if matches!(row, Row::Hold(hold) if Some(hold.date.add_days(MAX_TRANSFER_DAYS)) <= posted_day) {
+                last_sequence = position.sequence;
+            }
+        });
+        last_sequence
+    }
+
+    /// Lowers the announcements up to `covered_sequence` by what the source has taken off `invoice`. The rest stays
+    /// until the debtor releases it, because the creditor controls the posted day.
+    fn lower_covered_announcements(&mut self, invoice: &mut Item, covered_sequence: u64) {
+        let is_announcement = |hold: super::HoldId| hold.reason == HoldReason::Payment;
+        let is_covered = |hold: super::HoldId| is_announcement(hold) && hold.sequence <= covered_sequence;
+        let (covered_amount, decrease) = (invoice.sum_shares(is_covered), invoice.get_limits().unmatched_decrease);
+        let amount = decrease.max(covered_amount - invoice.remainder).min(covered_amount);
+        self.reduce_shares(invoice, amount, is_covered);
+        let rest = (decrease - amount).clamp(Amount::ZERO, invoice.sum_shares(is_announcement));
+        invoice.change_limits(|limits| limits.unmatched_decrease = rest);
+    }
+}

@@ -1,0 +1,64 @@
+//! Changes of the balance, which stays within the limits for every outcome of the open reservations.
+
+use super::{Rejection, TrustlineState};
+use crate::items::Total;
+use crate::{Amount, Side};
+
+impl TrustlineState {
+    /// Returns what `debtor` owes the other side. It is negative if `debtor` is owed.
+    pub fn get_debt(&self, debtor: Side) -> Amount {
+        if debtor == Side::Follower { self.balance } else { -self.balance }
+    }
+
+    /// Returns the most that `debtor` may owe.
+    pub fn get_limit(&self, debtor: Side) -> Amount {
+        self.parties[debtor].terms.accepted_limit.min(self.parties[debtor.get_opposite()].terms.granted_limit)
+    }
+
+    /// Returns what the open items add to the debt of `debtor` once its limit has room. It is negative if they lower it
+    /// once the other side's limit has.
+    pub fn get_over_limit_amount(&self, debtor: Side) -> Amount {
+        if debtor == Side::Follower { self.over_limit.get_amount() } else { -self.over_limit.get_amount() }
+    }
+
+    /// Raises the debt of `debtor`, unless an outcome of the locked reservations would then exceed the limit.
+    pub(super) fn raise_debt(&mut self, debtor: Side, amount: Amount) -> Result<(), Rejection> {
+        let (debt, limit) = (self.get_debt(debtor) + amount, self.get_limit(debtor));
+        if debt - self.sum_reservations(debtor.get_opposite()).locked > limit {
+            return Err(Rejection::OverLimit { debtor, limit, exposure: debt });
+        }
+        if debt + self.sum_reservations(debtor).locked > limit {
+            return Err(Rejection::Blocked);
+        }
+        self.add_debt(debtor, amount);
+        Ok(())
+    }
+
+    pub(super) fn add_debt(&mut self, debtor: Side, amount: Amount) {
+        self.balance += if debtor == Side::Follower { amount } else { -amount };
+    }
+
+    /// Adds `change` to the debt of `debtor` as far as the limits allow, and keeps the rest for later.
+    pub(super) fn add_debt_within_limit(&mut self, debtor: Side, change: Total) {
+        self.over_limit.0 += if debtor == Side::Follower { change.0 } else { -change.0 };
+        self.admit_over_limit();
+    }
+
+    /// Moves into the balance what the limits now allow.
+    pub(super) fn admit_over_limit(&mut self) {
+        let amount = self.get_admissible_amount();
+        self.balance += amount;
+        self.over_limit.add_amount(-amount);
+    }
+
+    /// Returns the part of `over_limit` for which the limit has room, with the same sign.
+    pub(super) fn get_admissible_amount(&self) -> Amount {
+        if self.over_limit.0 == 0 {
+            return Amount::ZERO;
+        }
+        let [sequencer_room, follower_room] = Side::ALL.map(|debtor| {
+            (self.get_limit(debtor) - self.get_debt(debtor) - self.sum_reservations(debtor).locked).max(Amount::ZERO)
+        });
+        self.over_limit.get_amount().clamp(-sequencer_room, follower_room)
+    }
+}

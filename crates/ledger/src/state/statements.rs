@@ -1,0 +1,138 @@
+//! The parts of a statement: their difference from the stored rows, and their validation.
+
+use std::collections::BTreeMap;
+
+use super::documents::{DocumentRules, find_invoice};
+use super::{Rejection, TrustlineState};
+use crate::items::StatementProgress;
+use crate::statement::{MAX_PART_ROWS, compute_digest};
+use crate::{
+    Amount, Document, DocumentBody, History, ItemList, MAX_STATEMENT_ROWS, OmittedRows, Position, Queue, Row, Side,
+    StatedRow, Statement, StatementRow,
+};
+
+impl TrustlineState {
+    /// Returns `document` of `issuer` as it is logged. A part of a statement then has only the rows that differ from the
+    /// issuer's previous one, so no other statement of that list may precede it in the log after this state.
+    pub fn compress_statement(&self, issuer: Side, document: &Document, history: &dyn History) -> Document {
+        let DocumentBody::Statement(part) = &document.body else { return document.clone() };
+        let mut stored = self.read_stated_rows(issuer, part, history);
+        if part.omitted.is_some() || stored.is_empty() || stored.len() > MAX_PART_ROWS {
+            return document.clone();
+        }
+        let old_positions: Vec<_> = stored.keys().copied().collect();
+        let is_changed = |row: &&StatementRow| {
+            stored.remove(&Position::from_number(&row.invoice)).is_none_or(|old| old.row != **row)
+        };
+        let rows = part.rows.iter().filter(is_changed).cloned().collect();
+        let omitted = (0..).zip(old_positions).filter(|(_, position)| stored.contains_key(position));
+        let omitted = Some(OmittedRows(omitted.map(|(index, _)| index).collect()));
+        let body = DocumentBody::Statement(Box::new(Statement { rows, omitted, ..**part }));
+        Document { number: document.number.clone(), body }
+    }
+
+    /// Returns the rows of the previous statement of `issuer` in the range of `part`.
+    fn read_stated_rows(&self, issuer: Side, part: &Statement, history: &dyn History) -> BTreeMap<Position, StatedRow> {
+        let (queue, read_stored) =
+            (get_queue(issuer, part), |queue, from, limit| history.read_rows(queue, from, limit));
+        let (mut rows, mut from, mut limit) = (BTreeMap::new(), part.get_first_position(), MAX_PART_ROWS / 4);
+        loop {
+            let old_count = rows.len();
+            for (position, row) in self.items.changes.read_rows(queue, from, limit, &read_stored) {
+                if let (true, Row::Stated(row)) = (part.covers(position), row) {
+                    rows.insert(position, row);
+                    from = position.get_next();
+                }
+            }
+            if rows.len() < old_count + limit {
+                return rows;
+            }
+            limit = rows.len();
+        }
+    }
+}
+
+impl DocumentRules<'_> {
+    pub(super) fn apply_statement(&mut self, part: &Statement) -> Result<(), Rejection> {
+        let (issuer, header) = (self.issuer, part.header);
+        let creditor = header.list.get_creditor(issuer);
+        let mut progress = self.check_header(creditor, part)?;
+        let stored = self.state.read_stated_rows(issuer, part, self.history);
+        let rows = expand_rows(part, &stored)?;
+        progress.next_index += 1;
+        progress.row_count += rows.len() as u32;
+        progress.total += rows.values().map(|row| row.open).sum();
+        let is_complete = (progress.row_count, progress.total) == (part.row_count, part.total);
+        if progress.row_count as usize > MAX_STATEMENT_ROWS || (part.is_last_part() && !is_complete) {
+            return Err(Rejection::Invalid("the rows do not add up to row_count and total".into()));
+        }
+        let queue = get_queue(issuer, part);
+        let omitted = stored.keys().filter(|position| !rows.contains_key(position));
+        let mut changes: BTreeMap<_, _> = omitted.map(|&position| ((queue, position), None)).collect();
+        for (position, row) in rows {
+            let old = stored.get(&position);
+            let old_invoice = old.filter(|old| old.row.invoice == row.invoice).and_then(|old| old.invoice);
+            let invoice = old_invoice.or_else(|| Some(find_invoice(self.history, creditor, &row.invoice).ok()?.0));
+            if old.is_none_or(|old| (&old.row, old.invoice) != (row, invoice)) {
+                changes.insert((queue, position), Some(Row::Stated(StatedRow { row: row.clone(), invoice })));
+            }
+        }
+        let mut allocator = self.get_allocator();
+        allocator.count_scanned_rows(stored.len());
+        allocator.items.changes.write_rows(changes);
+        allocator.items.get_account_mut(creditor).incomplete_statements[issuer] =
+            (!part.is_last_part()).then_some(progress);
+        match header.list {
+            _ if !part.is_last_part() => {}
+            ItemList::Payables => allocator.apply_payables(creditor, header),
+            ItemList::Receivables => {
+                let change = allocator.apply_receivables(creditor, header);
+                self.state.add_debt_within_limit(creditor.get_opposite(), change);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns what the log has of the statement before `part`.
+    fn check_header(&self, creditor: Side, part: &Statement) -> Result<StatementProgress, Rejection> {
+        let Statement { header, part_count, part_index, .. } = *part;
+        self.check_posted_day(header.posted_through)?;
+        let account = self.state.items.find_account(creditor);
+        let earlier = account.and_then(|account| account.incomplete_statements[self.issuer]);
+        let first = StatementProgress { header, part_count, next_index: 0, row_count: 0, total: Amount::ZERO };
+        let progress = earlier.filter(|_| part_index > 0).unwrap_or(first);
+        let problem =
+            if Some(header.posted_through) < account.and_then(|account| account.get_statement_day(self.issuer)) {
+                "posted_through is before that of the previous statement"
+            } else if header.set_offs_through > self.state.head.entry_count {
+                "set_offs_through exceeds the number of entries"
+            } else if (progress.header, progress.part_count, progress.next_index) != (header, part_count, part_index) {
+                "the previous part of the statement is missing"
+            } else {
+                return Ok(progress);
+            };
+        Err(Rejection::Invalid(problem.into()))
+    }
+}
+
+fn get_queue(issuer: Side, part: &Statement) -> Queue {
+    Queue::Stated(part.header.list.get_creditor(issuer), part.header.list)
+}
+
+/// Returns all rows that `part` covers, given the `stored` ones of its range.
+fn expand_rows<'a>(
+    part: &'a Statement,
+    stored: &'a BTreeMap<Position, StatedRow>,
+) -> Result<BTreeMap<Position, &'a StatementRow>, Rejection> {
+    let mut rows = BTreeMap::new();
+    if let Some(OmittedRows(omitted)) = part.omitted.as_ref().filter(|_| stored.len() <= MAX_PART_ROWS) {
+        let kept = (0..).zip(stored).filter(|(index, _)| omitted.binary_search(index).is_err());
+        rows.extend(kept.map(|(_, (&position, old))| (position, &old.row)));
+    }
+    rows.extend(part.rows.iter().map(|row| (Position::from_number(&row.invoice), row)));
+    let is_in_range = rows.len() <= MAX_PART_ROWS && rows.keys().all(|&position| part.covers(position));
+    if !is_in_range || compute_digest(rows.values().copied()) != part.digest {
+        return Err(Rejection::Invalid("the rows of the part do not match its range or its digest".into()));
+    }
+    Ok(rows)
+}
