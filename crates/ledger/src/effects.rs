@@ -50,6 +50,8 @@ pub enum LedgerEffect {
     Send(ConnectionId, LedgerMessage),
     /// The follower's log is durable, so it can announce its head.
     SendHello(ConnectionId),
+    /// The outbox may have more documents than one turn has sent.
+    ResumeSending(ConnectionId),
     /// Both ends have the same log.
     Synced(ConnectionId),
     /// The peer sees an entry before any later message from this node, so loop detection may act on it.

@@ -11,7 +11,8 @@ use crate::{Authenticator, Entry, Head, Operation, Precedence, Rejection, Sides,
 pub enum LedgerMessage {
     /// The follower's first message: its signed head. It leaves before versions are agreed, so it never changes.
     Hello(SignedHead),
-    /// The sequencer asks for a batch of the follower's entries.
+    /// The sequencer asks for the follower's entries, and again after each batch. From ledger version 7 on, the follower
+    /// keeps a window of them in flight.
     Fetch {
         /// The first entry that it needs.
         first_sequence: u64,

@@ -22,7 +22,9 @@ impl Replica {
         clocks: Clocks,
         effects: &mut dyn Effects,
     ) -> Result<(), Rejection> {
-        self.check_peer_support(&operation)?;
+        if !self.is_supported(&operation) {
+            return Err(Rejection::Invalid("the entry needs a later ledger version than the connection has".into()));
+        }
         self.upgrade_log(clocks, effects);
         self.update_set_off_pause(clocks, effects);
         let is_invoice =

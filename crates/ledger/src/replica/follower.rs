@@ -28,24 +28,34 @@ pub(super) enum Proposal {
 
 impl Replica {
     pub(super) fn send_hello(&mut self, effects: &mut dyn Effects) {
-        (self.phase, self.sent_count) = (Phase::CatchingUp, 0);
+        (self.phase, self.sent_count, self.acknowledged_count) = (Phase::CatchingUp, 0, 0);
         self.send_message(LedgerMessage::Hello(self.sign_head(self.record.state.head, effects)), effects);
     }
 
-    /// Sends the next batch that ends at an entry whose head the sequencer signed. No entry is sent twice on one
-    /// connection, so a frame of requests cannot make this node read and queue more than its log.
+    /// Sends the entries from `first_sequence` on: a window of them, or one batch to a peer of 0.4.0. No entry is sent
+    /// twice on one connection, so a frame of requests cannot make this node read and queue more than its log.
     pub(super) fn answer_fetch(&mut self, first_sequence: u64, effects: &mut dyn Effects) -> Result<(), Violation> {
-        if (self.sent_count + 1..=self.durable_head.entry_count).contains(&first_sequence) {
-            let mut batch = effects.read_entries(self.connection.link, first_sequence, MAX_BATCH_ENTRIES);
-            while batch.pop_if(|stored| stored.sequencer_signature.is_none()).is_some() {}
-            if let Some(signature) = batch.last().and_then(|stored| stored.sequencer_signature) {
-                self.sent_count = first_sequence + batch.len() as u64 - 1;
-                let entries = Vec::from_iter(batch.into_iter().map(|stored| stored.entry));
-                self.send_message(LedgerMessage::Entries { first_sequence, entries, signature }, effects);
-                return Ok(());
-            }
+        let violation = || {
+            Violation(format!(
+                "the sequencer asked for entry {first_sequence}, which is missing or was asked for before"
+            ))
+        };
+        if !(self.acknowledged_count + 1..=self.durable_head.entry_count).contains(&first_sequence) {
+            return Err(violation());
         }
-        Err(Violation(format!("the sequencer asked for entry {first_sequence}, which is missing or was sent before")))
+        (self.acknowledged_count, self.sent_count) = (first_sequence, self.sent_count.max(first_sequence - 1));
+        let window = if self.needs_peer_upgrade() { 0 } else { (WINDOW_ENTRIES - MAX_BATCH_ENTRIES) as u64 };
+        while self.sent_count < self.durable_head.entry_count.min(first_sequence + window) {
+            let first_sequence = self.sent_count + 1;
+            let mut batch = effects.read_entries(self.connection.link, first_sequence, MAX_BATCH_ENTRIES);
+            // A batch ends at an entry whose head the sequencer has signed.
+            while batch.pop_if(|stored| stored.sequencer_signature.is_none()).is_some() {}
+            let signature = batch.last().and_then(|stored| stored.sequencer_signature).ok_or_else(violation)?;
+            self.sent_count += batch.len() as u64;
+            let entries = Vec::from_iter(batch.into_iter().map(|stored| stored.entry));
+            self.send_message(LedgerMessage::Entries { first_sequence, entries, signature }, effects);
+        }
+        Ok(())
     }
 
     pub(super) fn handle_sequencer_head(&mut self, head: Head, effects: &mut dyn Effects) -> Result<(), Violation> {

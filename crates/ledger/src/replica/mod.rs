@@ -147,7 +147,7 @@ pub struct Replica {
     /// The sequencer's unconfirmed entries, and the state after them if there are any.
     tail: VecDeque<TailEntry>,
     tail_state: Option<Box<TrustlineState>>,
-    /// On this connection: the last entry sent by this end, and the last one acknowledged by the follower.
+    /// On this connection: the last entry sent by this end, and the last one that the peer has acknowledged or asked for.
     sent_count: u64,
     acknowledged_count: u64,
     /// The follower's unanswered proposals by nonce, and the last nonce that it used.
@@ -270,15 +270,9 @@ impl Replica {
         Ok(())
     }
 
-    /// Refuses an `operation` that the peer's release cannot decode.
-    fn check_peer_support(&self, operation: &Operation) -> Result<(), Rejection> {
-        let (required_version, version) = (operation.get_ledger_version(), self.record.ledger_version);
-        if required_version <= version {
-            return Ok(());
-        }
-        Err(Rejection::Invalid(format!(
-            "the entry needs ledger version {required_version}, but the other firm's node has {version} and must be upgraded"
-        )))
+    /// Returns whether the peer's release can decode `operation`.
+    fn is_supported(&self, operation: &Operation) -> bool {
+        operation.get_ledger_version() <= self.record.ledger_version
     }
 
     /// Ends the connection, and answers the waiting submissions as queued.

@@ -238,6 +238,14 @@ impl Outbox {
         }
     }
 
+    /// Blocks a document until the connection ends. Later documents pass it.
+    pub fn suspend_document(&mut self, position: u64) {
+        self.unsent.remove(&position);
+        if let Some(pending) = self.documents.get_mut(&position) {
+            (pending.may_be_logged, pending.is_blocked, pending.was_blocked) = (false, true, true);
+        }
+    }
+
     pub fn unblock_documents(&mut self) {
         self.unblock_selected(|_| true);
     }

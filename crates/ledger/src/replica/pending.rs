@@ -31,6 +31,8 @@ pub enum WaitReason {
     Answer,
     /// The owner's confirmation of the restored backup that has it.
     Confirmation,
+    /// An upgrade of the peer, whose release cannot read this kind of document.
+    Upgrade,
 }
 
 /// Why a document is not withdrawn.
@@ -98,6 +100,8 @@ impl Replica {
         let pending = self.outbox.get(position)?;
         let reason = if pending.is_paused {
             WaitReason::Confirmation
+        } else if pending.get_document().body.get_ledger_version() > self.record.ledger_version {
+            WaitReason::Upgrade
         } else if self.phase == Phase::Disconnected {
             WaitReason::Connection
         } else if !pending.is_blocked {

@@ -8,8 +8,8 @@ use std::mem::discriminant;
 use super::follower::Proposal;
 use super::{Clocks, Replica, WINDOW_ENTRIES};
 use crate::{
-    Amount, Authenticator, Document, DocumentBody, DocumentKind, Effects, Entry, History, Operation, Origin, Rejection,
-    Setting, Side, Submission, TrustlineState,
+    Amount, Authenticator, Document, DocumentBody, DocumentKind, Effects, Entry, History, LedgerEffect, Operation,
+    Origin, Rejection, Setting, Side, Submission, TrustlineState,
 };
 
 const SUPERSEDED_CAUSE: &str =
@@ -51,7 +51,10 @@ impl Replica {
 
     /// Appends or proposes unsent documents, as far as the window allows and none waits for an answer.
     pub fn send_documents(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
-        while self.can_send_documents() {
+        for _ in 0..WINDOW_ENTRIES {
+            if !self.can_send_documents() {
+                return;
+            }
             let Some(position) = self.outbox.find_unsent().filter(|&position| !self.waits_for_peer_terms(position))
             else {
                 return;
@@ -67,6 +70,9 @@ impl Replica {
                 self.resolve_document(position, Err(Rejection::Conflict), clocks, effects);
             } else if is_taken.is_some() || self.depends_on_proposals(&submission) {
                 return;
+            } else if submission.document.body.get_ledger_version() > self.record.ledger_version {
+                self.outbox.suspend_document(position);
+                self.queue_document(position, clocks, effects);
             } else if depends_on_log(&submission.document) && self.waits_for_opening(position) {
                 self.outbox.mark_sent(position);
                 self.handle_document_rejection(position, Rejection::Blocked, clocks, effects);
@@ -74,6 +80,8 @@ impl Replica {
                 self.handle_document_rejection(position, rejection, clocks, effects);
             }
         }
+        // Refused documents fill no window, so the disk paces them, and the other trustlines get their turns.
+        effects.emit_when_durable(LedgerEffect::ResumeSending(self.connection));
     }
 
     /// Returns whether the follower needs the results of its unanswered documents to complete `submission`.
@@ -155,7 +163,8 @@ impl Replica {
         match self.side {
             Side::Sequencer => self.append_own_entry(operation, clocks, effects),
             Side::Follower => {
-                self.check_peer_support(&operation).map(|()| self.send_proposal(operation, proposal, effects))
+                self.send_proposal(operation, proposal, effects);
+                Ok(())
             }
         }
     }

@@ -177,7 +177,9 @@ impl Replica {
         let (target, confirmed) = (signed.head, self.record.state.head);
         if target.entry_count > confirmed.entry_count {
             self.phase = Phase::Fetching(signed);
-            self.send_message(LedgerMessage::Fetch { first_sequence: confirmed.entry_count + 1 }, effects);
+            // The request moves the follower's window, which bounds the entries that wait in memory for the disk.
+            let request = LedgerMessage::Fetch { first_sequence: confirmed.entry_count + 1 };
+            effects.emit_when_durable(LedgerEffect::Send(self.connection, request));
             return Ok(());
         }
         if target.entry_count == confirmed.entry_count && target != confirmed {

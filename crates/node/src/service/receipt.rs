@@ -48,6 +48,8 @@ pub enum QueueReason {
     Restored,
     /// The approval of a new key of the peer, or the end of the block of its key.
     KeyBlocked,
+    /// An upgrade of the peer, whose release cannot read this kind of document.
+    PeerUpgrade,
 }
 
 /// The result of an accepted document.
@@ -85,6 +87,7 @@ impl QueueReason {
             WaitReason::Reservation => Self::Reservation,
             WaitReason::Opening => Self::PeerNotOpen,
             WaitReason::Answer => Self::NoAnswer,
+            WaitReason::Upgrade => Self::PeerUpgrade,
         }
     }
 }
@@ -163,6 +166,7 @@ impl SubmittedDocument {
             QueueReason::Reservation => "a set-off that has reserved the same debt ends",
             QueueReason::PeerNotOpen => "the other firm opens its side",
             QueueReason::NoAnswer => "the other firm's node answers",
+            QueueReason::PeerUpgrade => "the other firm upgrades its node",
             QueueReason::Restored => "you confirm the restore",
             QueueReason::KeyBlocked => "you approve the other firm's new key or unblock its key",
         };

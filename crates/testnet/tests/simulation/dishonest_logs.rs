@@ -172,7 +172,7 @@ fn sequencer_cannot_roll_back_or_skip_its_signature() {
     let attack = Attack::new(Side::Sequencer);
     let signature = attack.sign_head(attack.get_head()).signature;
     attack.assert_refused(
-        Message::Ledger(LedgerMessage::Entries { first_sequence: 5, entries: vec![entry], signature }),
+        Message::Ledger(LedgerMessage::Entries { first_sequence: 6, entries: vec![entry], signature }),
         "signature",
     );
 }

@@ -181,7 +181,6 @@ fn periodic_batch_after_the_last_invoice_waits_for_a_firm_that_is_down() {
 }
 
 #[test]
-#[should_panic(expected = "bug 151")]
 fn invoice_is_saved_on_a_link_with_a_round_trip_of_eight_seconds() {
     let edges = list_ring_edges(0..4);
     let mut simulation = build_network(1, Duration::from_millis(10), &edges);

@@ -101,7 +101,9 @@ fn notice_without_the_own_signature_of_a_longer_log_proves_nothing() {
         let (mut simulation, [follower, sequencer, _]) = build_triangle(Side::Follower);
         let signed = simulation.get_view(sequencer, follower).record.peer_head.unwrap();
         let head = Head { entry_count: signed.head.entry_count + u64::from(is_forged), ..signed.head };
-        let is_synced = |_, message: &Message| matches!(message, Message::Ledger(LedgerMessage::Synced { .. }));
+        let is_synced = |_, message: &Message| {
+            matches!(message, Message::Ledger(LedgerMessage::Synced { .. }) | Message::Clearing { .. })
+        };
         simulation.withhold_messages(sequencer, is_synced);
         simulation.start_fault(FaultKind::Crash(follower, CrashKind::Kill), SECOND);
         simulation.run_for(SECOND + SECOND / 100);

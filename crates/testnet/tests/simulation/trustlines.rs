@@ -9,7 +9,7 @@ use sinbrook_protocol::node::{DocumentState, SubmitError};
 use sinbrook_testnet::simulator::{CrashKind, FaultKind, Options, Reply, Simulation, build_invoice};
 
 use crate::invariants::{REST_TIMEOUT, has_resolved_all};
-use crate::support::{LIMIT, QUEUED, SAVED, SECOND, SimulationExt, build_pair, is_refusal};
+use crate::support::{LIMIT, MINUTE, QUEUED, SAVED, SECOND, SimulationExt, build_pair, is_refusal};
 
 pub const CENT: Amount = Amount(1);
 
@@ -269,4 +269,32 @@ fn old_disk_sends_no_refused_document_after_the_clock_has_stepped_back() {
         simulation.assert_promises(&[]);
         assert_eq!(list_numbers(&simulation, firm), history);
     }
+}
+
+#[test]
+fn both_sides_catch_up_in_about_one_round_trip_for_each_window() {
+    for side in Side::ALL {
+        let (mut simulation, firm, peer) = build_pair(side);
+        (0..10_000)
+            .for_each(|index| _ = simulation.submit(simulation.get_time(), peer, firm, build_invoice(index, CENT)));
+        simulation.run_for(MINUTE);
+        simulation.set_extra_delay([firm, peer], SECOND / 2);
+        simulation.start_fault(FaultKind::Crash(firm, CrashKind::EmptyDisk), SECOND);
+        simulation.run_for(25 * SECOND);
+        let view = simulation.get_view(firm, peer);
+        assert_eq!((view.is_synced, view.record.state.head.entry_count), (true, 10_002), "{side:?}");
+    }
+}
+
+#[test]
+fn refusals_of_a_large_outbox_are_spread_over_transactions() {
+    let (mut simulation, firm, peer) = build_pair(Side::Sequencer);
+    simulation.start_fault(FaultKind::Crash(peer, CrashKind::Kill), MINUTE);
+    let time = simulation.get_time() + SECOND;
+    (0..5_000).for_each(|index| _ = simulation.submit(time, firm, peer, build_invoice(index, LIMIT + CENT)));
+    let count_refusals = |simulation: &Simulation| simulation.get_disk(firm).get_refusals().len();
+    assert!(simulation.run_until_condition(2 * MINUTE, |simulation| count_refusals(simulation) > 0));
+    assert!(count_refusals(&simulation) <= 2_048, "{} refusals", count_refusals(&simulation));
+    simulation.assert_promises(&[]);
+    assert_eq!(count_refusals(&simulation), 5_000);
 }

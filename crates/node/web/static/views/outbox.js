@@ -28,6 +28,7 @@ const CHANGE_NAMES = { open: "Opening the trustline", limit: "Change of terms", 
 /** @type {Record<import("#api").QueueReason, string>} */
 const QUEUE_REASONS = {
   peer_offline: "The other firm is offline.",
+  peer_upgrade: "The other firm must upgrade its node first.",
   peer_not_open: "The other firm has not opened the trustline yet.",
   reservation: "It waits for a set-off that is under way.",
   no_answer: "The other firm has not answered yet.",
