@@ -18,14 +18,19 @@ pub struct ConnectionId {
     pub generation: u32,
 }
 
-/// A trustline's debts less holds, open reservations and what the set-off terms exclude.
-/// At most one of the two debts is above zero.
+/// What new lifts may reserve on a trustline. At most one of `payable` and `receivable` is above zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Debts {
     /// What this node owes the peer.
     pub payable: Amount,
     /// What the peer owes this node.
     pub receivable: Amount,
+    /// What this node may restore of its own debt, in addition to cancelling `receivable`.
+    pub restorable_payable: Amount,
+    /// What the peer may restore of its debt, in addition to cancelling `payable`.
+    pub restorable_receivable: Amount,
+    /// Whether a later lift may restore what one cancels now.
+    pub is_correctable: bool,
     /// How much more this node may owe the peer once the open reservations have committed.
     pub available_credit: Amount,
 }

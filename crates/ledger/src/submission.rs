@@ -35,6 +35,9 @@ impl Submission {
     /// kind of entry that the original got, whatever has happened since.
     pub fn is_repeat_of(&self, earlier: &Document) -> bool {
         let (document, options) = (&self.document, self.options);
+        if let Some(is_repeat) = document.is_same_import(earlier) {
+            return is_repeat;
+        }
         let has_amount = options.has_default_amount || document.get_amount() == earlier.get_amount();
         let list_identities = |document: &Document| -> Vec<_> {
             document.get_named_invoices().iter().map(|number| DocumentKind::Invoice.get_identity(number)).collect()

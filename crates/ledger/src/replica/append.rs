@@ -4,13 +4,16 @@
 use super::{Clocks, Replica};
 use crate::{DocumentKind, Effects, Entry, EntryRules, Operation, Origin, RULES_VERSION, Rejection, Side};
 
+/// The rules of ledger version 6 under which an entry sets nothing off.
+const DEFERRING_RULES: EntryRules = EntryRules::Version4 { is_set_off_deferred: true };
+
 impl Replica {
     /// As the sequencer, moves a log of release 0.1.0 to the rules of version 2. The first entry of an empty log does that.
     pub(super) fn upgrade_log(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
         let state = self.get_latest_state();
         if self.side == Side::Sequencer && state.has_version_1_rules() && state.head.entry_count > 0 {
             let entry = self.build_entry(Origin::Sequencer, Operation::Upgrade { version: RULES_VERSION }, clocks);
-            let _clock_out_of_range = self.append_entry(entry, effects);
+            let _clock_out_of_range = self.append_entry(Entry { rules: DEFERRING_RULES, ..entry }, effects);
         }
     }
 
@@ -29,7 +32,12 @@ impl Replica {
         self.update_set_off_pause(clocks, effects);
         let is_invoice =
             matches!(&operation, Operation::Document(document) if document.get_kind() == DocumentKind::Invoice);
-        if matches!(operation, Operation::Reserve(_) | Operation::Mature) && self.is_clearing_paused() {
+        let is_allowed = match &operation {
+            Operation::Reserve(reserve) => self.allows_reserve(reserve, clocks),
+            Operation::SetOff { .. } => !self.is_clearing_paused(),
+            _ => true,
+        };
+        if !is_allowed {
             // The follower repeats a `SetOff` once this report has changed back.
             self.report_precedence(effects);
             return Err(Rejection::Blocked);
@@ -44,17 +52,11 @@ impl Replica {
 
     pub(super) fn build_entry(&self, origin: Origin, operation: Operation, clocks: Clocks) -> Entry {
         let booked_at = clocks.booking_time.max(self.get_latest_state().booked_at);
-        let rules = if operation == Operation::Mature { EntryRules::LATEST } else { self.get_entry_rules() };
-        Entry { booked_at, origin, rules, operation }
+        Entry { booked_at, origin, rules: self.get_entry_rules(), operation }
     }
 
-    /// Returns the rules of the next entry. With a peer of 0.4.0 it sets nothing off.
+    /// Returns the rules of the next entry. The first one of version 7 switches the log.
     pub(super) fn get_entry_rules(&self) -> EntryRules {
-        EntryRules::Version4 { is_set_off_deferred: true }
-    }
-
-    /// Returns whether the log has an entry that a peer of 0.4.0 cannot decode.
-    pub(super) fn has_version_7_log(&self) -> bool {
-        false
+        if self.needs_peer_upgrade() { DEFERRING_RULES } else { EntryRules::Version7 }
     }
 }

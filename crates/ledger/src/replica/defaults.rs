@@ -22,16 +22,13 @@ impl Replica {
         if is_booking && let Some(currency) = self.find_other_currency(effects) {
             return Err(Rejection::Invalid(format!("the trustline's currency {currency} differs from this node's")));
         }
-        let creditor = match document.body {
-            DocumentBody::Hold { reason, .. } => {
-                (!options.has_default_direction).then(|| reason.get_creditor(self.side))
-            }
-            _ => Some(self.side),
-        };
+        let creditor = document.get_creditor(self.side).filter(|_| !options.has_default_direction);
         document.get_named_invoices_mut().iter_mut().for_each(|number| self.match_spelling(creditor, number, effects));
         match &mut document.body {
             // Other documents may have a fraction, because they must be able to settle one that the log already has.
-            DocumentBody::Invoice { amount, .. } if amount.0 % self.get_minor_unit().0 != 0 => {
+            DocumentBody::Invoice { amount, .. } | DocumentBody::ImportedInvoice { amount, .. }
+                if amount.0 % self.get_minor_unit().0 != 0 =>
+            {
                 return Err(Rejection::Invalid(format!("amount {amount} has decimals, which the currency lacks")));
             }
             DocumentBody::Hold { amount, reason, invoices } => {

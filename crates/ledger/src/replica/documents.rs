@@ -200,7 +200,7 @@ impl Replica {
         let named = match &document.body {
             DocumentBody::Release(ReleaseTarget::Hold) => Some((DocumentKind::Hold, &document.number)),
             DocumentBody::Acknowledgement { payment, .. } => Some((DocumentKind::Payment, payment)),
-            DocumentBody::Hold { reason, .. } if reason.get_creditor(self.side) != self.side => return false,
+            _ if document.get_creditor(self.side) == Some(self.side.get_opposite()) => return false,
             _ => None,
         };
         let invoices = document.get_named_invoices().iter().map(|number| (DocumentKind::Invoice, number));
@@ -219,7 +219,7 @@ impl Replica {
         if kind == DocumentKind::Invoice {
             let (side, creditor) = (self.side, stored.entry.get_author());
             self.outbox.unblock_selected(|blocked| match blocked.body {
-                DocumentBody::Invoice { .. } => creditor != side,
+                DocumentBody::Invoice { .. } | DocumentBody::ImportedInvoice { .. } => creditor != side,
                 DocumentBody::Hold { reason, .. } => reason.get_creditor(side) == creditor,
                 DocumentBody::Release(_) => true,
                 _ => creditor == side,
@@ -289,9 +289,16 @@ impl Replica {
         self.report_delayed_hold(position, effects);
         let Some(pending) = self.outbox.remove(position) else { return };
         let link = self.connection.link;
+        // A document whose day the source has already needs no attention, but only the own log proves that.
+        let is_skipped = |rejection: &Rejection| {
+            *rejection == Rejection::Covered
+                && self.try_document(self.get_latest_state(), pending.get_document(), &mut self.get_history(effects))
+                    == Err(Rejection::Covered)
+        };
+        let refusal = result.as_ref().err().filter(|rejection| pending.is_stored && !is_skipped(rejection));
         if pending.is_stored {
             effects.delete_queued_document(link, position);
-            if let Err(rejection) = &result {
+            if let Some(rejection) = refusal {
                 let (document, rejection) = (pending.record.submission.document, rejection.clone());
                 effects.write_refusal(Refusal { link, document, rejection, refused_at: clocks.wall_time });
             }

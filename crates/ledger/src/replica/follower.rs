@@ -6,7 +6,7 @@ use super::history::StoredHistory;
 use super::lost_rejections::LostRejections;
 use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
 use crate::{
-    Authenticator, Effects, Entry, Head, LedgerEffect, LedgerMessage, LiftId, Operation, Origin, Rejection,
+    Authenticator, Effects, Entry, EntryRules, Head, LedgerEffect, LedgerMessage, LiftId, Operation, Origin, Rejection,
     Reservation, Side, Signature, SignedHead, Signer, StoredEntry, Verdict, encoding,
 };
 
@@ -137,6 +137,11 @@ impl Replica {
         self.check_booking_time(entry, clocks)?;
         self.check_key_policy(entry, effects)?;
         self.check_revocation(entry)?;
+        // Earlier rules would let a set-off pass this node's holds.
+        let is_upgrade = matches!(entry.operation, Operation::Upgrade { .. });
+        if self.is_synced() && !self.needs_peer_upgrade() && entry.rules != EntryRules::Version7 && !is_upgrade {
+            return Err("a new entry has the rules of an earlier ledger version".into());
+        }
         // Nothing can check the entries of a lost key. They precede the one that names the current key.
         let Some(signer) = self.find_logged_key_pair(effects) else { return Ok(()) };
         let is_authentic = match (entry.origin, &entry.operation) {

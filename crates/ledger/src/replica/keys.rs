@@ -107,7 +107,7 @@ impl Replica {
                 )))
             }
             _ if !self.is_blocked() || entry.origin != Origin::Sequencer => Ok(()),
-            Operation::Settle(_) | Operation::Upgrade { .. } | Operation::Mature => Ok(()),
+            Operation::Settle(_) | Operation::Unlock(_) | Operation::Upgrade { .. } | Operation::Mature => Ok(()),
             // It may have been in transit ahead of a settlement. The node aborts it, which is final only while synced.
             Operation::Reserve(_) if self.is_synced() => Ok(()),
             _ => Err("the sequencer's key is blocked, so its entry is refused".into()),

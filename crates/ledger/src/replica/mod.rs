@@ -14,6 +14,7 @@ mod documents;
 mod follower;
 mod history;
 mod keys;
+mod lifts;
 mod lost_rejections;
 mod outbox;
 mod past_approvals;
@@ -24,14 +25,15 @@ mod rollback;
 mod sending;
 mod sequencer;
 mod set_offs;
+mod statements;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::{Applied, Document, Entry, Head, Operation, Outcome, Rejection, Reserve, Side, SignedHead, TrustlineState};
+use super::{Applied, Document, Entry, Head, Operation, Rejection, Side, SignedHead, TrustlineState};
 use crate::currency::get_minor_unit;
 use crate::{
-    Amount, ConnectionId, Debts, Effects, LedgerEffect, LedgerMessage, LinkId, PublicKey, ReservationStage, Signature,
-    StoredEntry, Time, TrustlineId, TrustlineRecord,
+    Amount, ConnectionId, Effects, LedgerEffect, LedgerMessage, LinkId, PublicKey, Signature, StoredEntry, Time,
+    TrustlineId, TrustlineRecord,
 };
 pub use backdating::BackdatedInvoices;
 pub use clock::ClockProof;
@@ -127,7 +129,9 @@ pub struct Replica {
     pub is_set_off_paused: bool,
     /// The node may have lost decisions of its owner, so it sets nothing off.
     is_restored: bool,
-    /// A head that this follower has signed and lost, as the sequencer has proved on this connection.
+    /// Loop detection has been told that this end refuses new restores.
+    has_stopped_restores: bool,
+    /// The length of a log that this follower has signed, as the sequencer has proved.
     lost_entry_count: u64,
     connection: ConnectionId,
     phase: Phase,
@@ -174,6 +178,7 @@ impl Replica {
             is_blocked_by_peer: false,
             is_set_off_paused: false,
             is_restored: false,
+            has_stopped_restores: false,
             lost_entry_count: 0,
             connection: ConnectionId { link, generation: 0 },
             phase: Phase::Disconnected,
@@ -229,17 +234,6 @@ impl Replica {
         self.durable_head == self.get_latest_state().head
     }
 
-    /// Returns what lifts may reserve in the latest state.
-    pub fn get_debts(&self) -> Debts {
-        let state = self.get_latest_state();
-        Debts {
-            payable: state.get_liftable_amount(self.side),
-            receivable: state.get_liftable_amount(self.side.get_opposite()),
-            available_credit: state.get_limit(self.side) - state.get_debt(self.side)
-                + state.get_reserved_amount(self.side),
-        }
-    }
-
     /// Returns the smallest amount of the trustline's currency.
     pub fn get_minor_unit(&self) -> Amount {
         get_minor_unit(self.get_currency().unwrap_or_default())
@@ -262,7 +256,7 @@ impl Replica {
 
     /// Records the highest `version` of the log protocol that both ends offer on the current connection.
     pub fn set_ledger_version(&mut self, version: u16) -> Result<(), Violation> {
-        if version < SET_OFF_VERSION && self.has_version_7_log() {
+        if version < SET_OFF_VERSION && self.get_latest_state().has_version_7_rules() {
             return Err(Violation::OLDER_RELEASE.into());
         }
         self.precedence.has_version = true;
@@ -373,17 +367,6 @@ impl Replica {
         }
     }
 
-    /// Proposes a reservation on a synced trustline. [`LedgerEffect::Reserved`] or [`LedgerEffect::ReserveRefused`] follows,
-    /// unless the connection ends first.
-    pub fn offer_reserve(&mut self, reserve: Reserve, clocks: Clocks, effects: &mut dyn Effects) {
-        let operation = Operation::Reserve(reserve);
-        if self.side == Side::Follower && !self.is_clearing_paused() {
-            self.send_proposal(operation, Proposal::Reserve(reserve.lift_id), effects);
-        } else if self.side == Side::Follower || self.append_own_entry(operation, clocks, effects).is_err() {
-            effects.emit(LedgerEffect::ReserveRefused(self.connection.link, reserve.lift_id));
-        }
-    }
-
     fn send_message(&self, message: LedgerMessage, effects: &mut dyn Effects) {
         effects.emit(LedgerEffect::Send(self.connection, message));
     }
@@ -435,20 +418,6 @@ impl Replica {
         if self.is_synced() { effects.require_paced_sync(&entry.operation) } else { effects.require_sync() }
     }
 
-    /// Returns the effect that tells loop detection of `entry`, which was just applied to the latest state.
-    fn build_debts_effect(&self, entry: &Entry, applied: Applied) -> LedgerEffect {
-        let stage = match &entry.operation {
-            Operation::Settle(settle) if settle.outcome == Outcome::Aborted => ReservationStage::Aborted,
-            Operation::Settle(_) => ReservationStage::Committed,
-            _ => ReservationStage::Reserved,
-        };
-        LedgerEffect::Debts(
-            self.connection,
-            self.get_debts(),
-            applied.reservation.map(|reservation| (reservation, stage)),
-        )
-    }
-
     /// Acts on an entry that was just applied to the confirmed state.
     fn handle_confirmed(&mut self, stored: &StoredEntry, applied: Applied, clocks: Clocks, effects: &mut dyn Effects) {
         (self.is_dirty, self.set_off_retry) = (true, None);
@@ -458,13 +427,13 @@ impl Replica {
                 effects.emit(LedgerEffect::Settled(link, reservation, stored.sequence, settle.outcome));
                 self.outbox.unblock_documents();
             }
+            (Operation::Unlock(_) | Operation::SetOff { .. } | Operation::Mature | Operation::Upgrade { .. }, _) => {
+                self.outbox.unblock_documents()
+            }
             (_, Some(reservation)) => {
-                // The sequencer has appended it before it could know of the cause.
-                let is_refused = self.side == Side::Follower && self.is_clearing_paused();
-                effects.emit(LedgerEffect::Reserved(link, reservation, is_refused))
+                effects.emit(LedgerEffect::Reserved(link, reservation, self.refuses_reservation(&reservation, clocks)))
             }
             (Operation::Document(document), _) => self.handle_confirmed_document(stored, document, clocks, effects),
-            (Operation::Mature | Operation::Upgrade { .. }, _) => self.outbox.unblock_documents(),
             _ => {}
         }
     }

@@ -137,8 +137,6 @@ impl Outbox {
         let position = stored_position.unwrap_or(self.next_position);
         self.next_position = self.next_position.max(position + 1);
         self.identities.insert(build_identity(&record.submission.document, position));
-        let restrictions = Restriction::ALL.into_iter().filter(|kind| kind.applies_to(&record.submission.document));
-        self.restrictions.extend(restrictions.map(|restriction| (restriction, position)));
         let is_stored = stored_position.is_some();
         if is_stored {
             self.restored_end = self.next_position;
@@ -157,7 +155,15 @@ impl Outbox {
             },
         );
         self.unsent.insert(position);
+        self.index_restrictions(position);
         position
+    }
+
+    fn index_restrictions(&mut self, position: u64) {
+        let Some(pending) = self.documents.get(&position) else { return };
+        let restrictions =
+            Restriction::ALL.into_iter().filter(|kind| kind.applies_to(pending.get_document(), pending.is_blocked));
+        self.restrictions.extend(restrictions.map(|restriction| (restriction, position)));
     }
 
     /// Adds a submission of the document at `position`, which resumes it if it is paused.
@@ -236,6 +242,7 @@ impl Outbox {
         } else {
             self.unsent.insert(position);
         }
+        self.index_restrictions(position);
     }
 
     /// Blocks a document until the connection ends. Later documents pass it.

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use super::{Clocks, Violation};
-use crate::{Amount, Applied, Date, DocumentBody, Entry, Operation, Origin, Side, Time, TrustlineState};
+use crate::{Amount, Applied, Date, Entry, InvoiceFields, Operation, Origin, Side, Time, TrustlineState};
 
 /// An invoice that is booked this far behind the follower's clock counts, and a count lasts this long.
 const PERIOD: Duration = Duration::from_hours(24);
@@ -46,7 +46,7 @@ impl PastApprovals {
         let (Origin::Sequencer, Operation::Document(document)) = (entry.origin, &entry.operation) else {
             return Ok(());
         };
-        let DocumentBody::Invoice { amount, .. } = document.body else { return Ok(()) };
+        let Some(InvoiceFields { amount, .. }) = document.get_invoice() else { return Ok(()) };
         if applied.is_held || clocks.wall_time - entry.booked_at <= PERIOD {
             return Ok(());
         }

@@ -3,6 +3,7 @@
 //! | Queued at either end | Precedes |
 //! |---|---|
 //! | A *hold*: any document that takes debt out of set-offs | New reservations and `SetOff` entries |
+//! | An invoice that waits for reservations | New restores |
 //! | A *change of terms*: limits, set-off terms or a closure | The other end's documents |
 //!
 //! Each end enforces this for what it issues, and tells the other in a [`Precedence`] what that end cannot know.
@@ -10,15 +11,17 @@
 use serde::{Deserialize, Serialize};
 
 use super::outbox::PendingDocument;
-use super::sending::depends_on_log;
+use super::statements::{is_attestation, is_booking};
 use super::{Phase, Replica};
-use crate::{Document, DocumentBody, Effects, LedgerMessage, SetOffTerms, Setting, Side, Sides};
+use crate::{Document, DocumentBody, Effects, LedgerMessage, Setting, Side, Sides};
 
 /// What one end has queued that the other end's entries must follow.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Precedence {
     /// The sender is the sequencer, and refuses a `SetOff`. A follower proposes none while it has a hold.
     pub refuses_set_off: bool,
+    /// An invoice of the sender waits for reservations, so it refuses new restores.
+    pub has_blocked_invoice: bool,
     /// The outbox position of the sender's first change of terms. Of two changes, the lower position goes first.
     pub terms_change_position: Option<u64>,
 }
@@ -39,33 +42,44 @@ pub(super) struct PrecedenceExchange {
 pub(super) enum Restriction {
     Hold,
     TermsChange,
+    /// An invoice, a credit note or a payment that has been blocked.
+    BlockedBooking,
+    /// An [attestation](super::statements) that has been blocked.
+    BlockedAttestation,
 }
 
 impl Restriction {
-    pub const ALL: [Self; 2] = [Self::Hold, Self::TermsChange];
+    pub const ALL: [Self; 4] = [Self::Hold, Self::TermsChange, Self::BlockedBooking, Self::BlockedAttestation];
 
-    pub fn applies_to(self, document: &Document) -> bool {
-        let settings = document.get_settings();
+    pub fn applies_to(self, document: &Document, is_blocked: bool) -> bool {
         match self {
-            Self::Hold => depends_on_log(document) || settings.iter().any(restricts_set_offs),
-            Self::TermsChange => {
-                document.body == DocumentBody::Close || settings.iter().any(|setting| !setting.is_open_or_profile())
+            Self::Hold => {
+                document.get_restricted_debtor(Side::Sequencer).is_some()
+                    || document.body == DocumentBody::Finalize
+                    || document.get_settings().iter().any(restricts_set_offs)
             }
+            Self::TermsChange => {
+                document.body == DocumentBody::Close
+                    || document.get_settings().iter().any(|setting| !setting.is_open_or_profile())
+            }
+            Self::BlockedBooking => is_blocked && is_booking(document),
+            Self::BlockedAttestation => is_blocked && is_attestation(document),
         }
     }
 }
 
 fn restricts_set_offs(setting: &Setting) -> bool {
-    let defaults = SetOffTerms::default().to_settings();
-    defaults
-        .iter()
-        .any(|default| std::mem::discriminant(default) == std::mem::discriminant(setting) && default != setting)
+    use Setting::{AfterDueDate, Corrections, DelayHours, PaymentRun, SetOffEnabled};
+    matches!(
+        setting,
+        SetOffEnabled(false) | AfterDueDate(true) | DelayHours(1..) | Corrections(false) | PaymentRun(false)
+    )
 }
 
 impl PendingDocument {
     /// Returns whether this is a hold that was not saved at once. Any other is concurrent with a set-off.
     pub fn is_delayed_hold(&self) -> bool {
-        (self.is_stored || self.was_blocked) && Restriction::Hold.applies_to(self.get_document())
+        (self.is_stored || self.was_blocked) && Restriction::Hold.applies_to(self.get_document(), false)
     }
 }
 
@@ -107,6 +121,7 @@ impl Replica {
     fn build_precedence(&self) -> Precedence {
         Precedence {
             refuses_set_off: self.side == Side::Sequencer && self.is_clearing_paused(),
+            has_blocked_invoice: self.has_blocked_invoice(),
             terms_change_position: self.find_terms_change(0),
         }
     }
@@ -114,7 +129,8 @@ impl Replica {
     /// Completes [`LedgerEffect::SendHello`](crate::LedgerEffect::SendHello). Returns `false` if the follower needs the
     /// sequencer's versions first. [`Self::report_precedence`] then sends its head.
     pub fn send_precedence_and_hello(&mut self, effects: &mut dyn Effects) -> bool {
-        let may_have_report = !self.has_version_7_log() || self.build_precedence() != Precedence::default();
+        let may_have_report =
+            !self.record.state.has_version_7_rules() || self.build_precedence() != Precedence::default();
         self.precedence.is_hello_delayed = may_have_report && !self.precedence.has_version;
         if self.precedence.is_hello_delayed {
             return false;

@@ -21,7 +21,12 @@ pub struct RefusedProposal {
 }
 
 fn compute_digest(document: &Document) -> Digest {
-    Digest::compute(&[b"sinbrook refusal 1", &encoding::encode(document)])
+    let bytes = match &document.body {
+        // The outbox has all rows, and the proposal only those that have changed.
+        DocumentBody::Statement(part) => encoding::encode(&(&document.number, part.header, part.digest)),
+        _ => encoding::encode(document),
+    };
+    Digest::compute(&[b"sinbrook refusal 1", &bytes])
 }
 
 impl Replica {

@@ -62,18 +62,20 @@ impl Replica {
             let Some(submission) = self.outbox.get(position).map(|pending| pending.record.submission.clone()) else {
                 return;
             };
-            let predecessor = self.outbox.find_predecessor(position);
+            let (document, predecessor) = (&submission.document, self.outbox.find_predecessor(position));
             let is_taken = predecessor.map(|earlier| earlier.is_blocked || earlier.is_paused);
             if let Some(result) = self.find_pending_result(position, effects) {
                 self.resolve_document(position, result, clocks, effects);
             } else if is_taken == Some(true) {
                 self.resolve_document(position, Err(Rejection::Conflict), clocks, effects);
-            } else if is_taken.is_some() || self.depends_on_proposals(&submission) {
+            } else if is_taken.is_some() || self.depends_on_proposals(&submission) || self.attests_proposals(document) {
                 return;
-            } else if submission.document.body.get_ledger_version() > self.record.ledger_version {
+            } else if document.body.get_ledger_version() > self.record.ledger_version {
                 self.outbox.suspend_document(position);
                 self.queue_document(position, clocks, effects);
-            } else if depends_on_log(&submission.document) && self.waits_for_opening(position) {
+            } else if depends_on_log(document) && self.waits_for_opening(position)
+                || self.follows_blocked_document(position, document)
+            {
                 self.outbox.mark_sent(position);
                 self.handle_document_rejection(position, Rejection::Blocked, clocks, effects);
             } else if let Err(rejection) = self.send_document(position, submission, clocks, effects) {
@@ -84,13 +86,17 @@ impl Replica {
         effects.emit_when_durable(LedgerEffect::ResumeSending(self.connection));
     }
 
-    /// Returns whether the follower needs the results of its unanswered documents to complete `submission`.
-    fn depends_on_proposals(&self, Submission { document, options }: &Submission) -> bool {
-        let find_submission = |proposal: &Proposal| match proposal {
+    /// Returns the follower's documents that the sequencer has not answered.
+    pub(super) fn list_proposed_submissions(&self) -> impl Iterator<Item = &Submission> {
+        self.proposals.values().filter_map(|proposal| match proposal {
             Proposal::Document(position) => Some(&self.outbox.get(*position)?.record.submission),
             Proposal::Reserve(_) | Proposal::RaisedLimit | Proposal::Note | Proposal::SetOff => None,
-        };
-        let list_submissions = || self.proposals.values().filter_map(find_submission);
+        })
+    }
+
+    /// Returns whether the follower needs the results of its unanswered documents to complete `submission`.
+    fn depends_on_proposals(&self, Submission { document, options }: &Submission) -> bool {
+        let list_submissions = || self.list_proposed_submissions();
         let list_proposed = || list_submissions().map(|submission| &submission.document);
         let state = &self.record.state;
         let may_exceed_limit = |amount| {
@@ -150,6 +156,7 @@ impl Replica {
             self.supersede_changes(position, &change, clocks, effects);
             self.send_operation(Operation::Document(change), Proposal::RaisedLimit, clocks, effects)?;
         }
+        let document = self.compress_document(document, effects);
         self.send_operation(Operation::Document(document), Proposal::Document(position), clocks, effects)
     }
 

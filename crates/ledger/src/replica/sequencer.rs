@@ -7,7 +7,7 @@ use super::sending::depends_on_log;
 use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
 use crate::{
     Applied, Authenticator, DocumentKey, DocumentRecord, Effects, Entry, LedgerEffect, LedgerMessage, LinkId,
-    Operation, Origin, Rejection, Settle, SignedHead, StoredEntry, TrustlineState,
+    Operation, Origin, Rejection, SignedHead, StoredEntry, TrustlineState,
 };
 
 /// An honest follower keeps the tail below this: it adds one window to the sequencer's own.
@@ -17,7 +17,7 @@ const MAX_TAIL_ENTRIES: usize = 4 * WINDOW_ENTRIES;
 #[derive(Debug)]
 pub(super) struct TailEntry {
     stored: StoredEntry,
-    /// The documents that its validation found, so that confirming it looks up none.
+    /// The documents that its validation found, by key, so that confirming it looks up none.
     references: Vec<(DocumentKey, DocumentRecord)>,
 }
 
@@ -25,7 +25,8 @@ impl TailEntry {
     /// Applies the entry to a copy of the state that accepted it.
     fn apply_again(&self, state: &mut TrustlineState, link: LinkId, effects: &dyn Effects) -> Applied {
         let find_reference = |key: &DocumentKey| {
-            self.references.iter().find(|(other, _)| other == key).map(|(_, record)| record.clone())
+            let index = self.references.binary_search_by(|(other, _)| other.cmp(key)).ok()?;
+            Some(self.references[index].1.clone())
         };
         let mut history = StoredHistory::new(effects, link, find_reference);
         state.apply(&self.stored.entry, &mut history).expect("the tail state accepted the entry")
@@ -66,6 +67,7 @@ impl Replica {
             self.tail_state = None;
         }
         let applied = result?;
+        references.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
         let stored = StoredEntry { sequence, hash, entry, is_held: applied.is_held, sequencer_signature: None };
         Ok((&self.tail.push_back_mut(TailEntry { stored, references }).stored, applied))
     }
@@ -90,13 +92,6 @@ impl Replica {
         self.append_new_entry(Origin::Sequencer, operation, clocks, effects)
     }
 
-    /// Appends `settle` on a synced trustline. It does nothing if the reservation is only in the tail, or has ended.
-    pub fn settle_reservation(&mut self, settle: Settle, clocks: Clocks, effects: &mut dyn Effects) {
-        if self.record.state.find_reservation(settle.lift_id).is_some() {
-            let _already_settled = self.append_own_entry(Operation::Settle(settle), clocks, effects);
-        }
-    }
-
     pub(super) fn handle_proposal(
         &mut self,
         nonce: u64,
@@ -105,7 +100,7 @@ impl Replica {
         clocks: Clocks,
         effects: &mut dyn Effects,
     ) -> Result<(), Violation> {
-        if !matches!(operation, Operation::Document(_) | Operation::Reserve(_) | Operation::Mature) {
+        if !matches!(operation, Operation::Document(_) | Operation::Reserve(_) | Operation::SetOff { .. }) {
             return Err("the follower proposed a settlement, or another entry that it may not propose".into());
         }
         if self.tail.len() >= MAX_TAIL_ENTRIES {

@@ -25,20 +25,34 @@ impl Replica {
     /// on an entry, a report or this end's outbox.
     pub fn propose_set_off(&mut self, clocks: Clocks, effects: &mut dyn Effects) -> Option<Duration> {
         let state = &self.record.state;
-        let due_time = state.get_next_maturity().filter(|_| self.may_propose_set_off())?;
+        let due_time = self.find_set_off_time().filter(|_| self.may_propose_set_off())?;
         // No entry is booked before the last one, whatever the clocks show now.
         let delay = due_time - clocks.booking_time.max(state.booked_at);
         let delay = self.set_off_retry.map_or(delay, |retry| delay.max(retry.time - clocks.protocol_time));
         if !delay.is_zero() {
             return Some(delay);
         }
-        self.send_proposal(Operation::Mature, Proposal::SetOff, effects);
+        let through_sequence = state.head.entry_count;
+        self.send_proposal(Operation::SetOff { through_sequence }, Proposal::SetOff, effects);
         None
     }
 
+    /// Returns the booking time from which a `SetOff` is due. That includes the expiry of clearable debt: the entry has no
+    /// other effect then, but both ends' loop detection learns of the change at the same point of the log.
+    fn find_set_off_time(&self) -> Option<Time> {
+        let state = (self.side == Side::Follower).then_some(&self.record.state)?;
+        let expiry_time = state.get_expiry_time().filter(|&time| self.compute_debts(time) != self.get_debts());
+        state.get_set_off_time().into_iter().chain(expiry_time).min()
+    }
+
+    /// Returns whether only the start of a UTC day can make a `SetOff` due.
+    pub fn has_only_daily_set_offs(&self) -> bool {
+        let is_maturing = self.side == Side::Follower && self.record.state.get_next_maturity().is_some();
+        !is_maturing && self.set_off_retry.is_none() && !self.is_set_off_paused
+    }
+
     fn may_propose_set_off(&self) -> bool {
-        self.side == Side::Follower
-            && self.can_propose()
+        self.can_propose()
             && !self.precedence.received.refuses_set_off
             && !self.is_clearing_paused()
             && !self.proposals.values().any(|proposal| matches!(proposal, Proposal::SetOff))

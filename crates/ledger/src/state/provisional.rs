@@ -34,7 +34,7 @@ impl Provisional {
     }
 
     /// Returns the part whose cut-off is after `time`.
-    pub(super) fn get_restorable_amount(mut self, time: Time) -> Amount {
+    pub(crate) fn get_restorable_amount(mut self, time: Time) -> Amount {
         self.advance_date(time.get_date());
         self.parts[1] + self.parts[2]
     }

@@ -8,12 +8,12 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, OpenFlags, Params, Row, params};
 use serde::de::DeserializeOwned;
+use sinbrook_protocol::LinkId;
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::{DocumentKey, DocumentKind, DocumentRecord, Position, Queue, Row as ItemRow, Side};
 use sinbrook_protocol::lift::LiftRecord;
 use sinbrook_protocol::lift::Split;
 use sinbrook_protocol::storage::{Archive, Refusal, StoredEntry, StoredState, TrustlineRecord};
-use sinbrook_protocol::LinkId;
 use sinbrook_sqlite::row_store;
 
 use super::StoreError;

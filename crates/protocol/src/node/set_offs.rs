@@ -13,7 +13,9 @@ impl Node {
         let clocks = state.get_clocks(now, self.wall_clock_offset);
         let pause = state.replica.update_set_off_pause(clocks, &mut self.effects);
         state.replica.report_precedence(&mut self.effects);
-        if let Some(delay) = pause.or_else(|| state.replica.propose_set_off(clocks, &mut self.effects)) {
+        let cut_off_delay = state.replica.update_restores(clocks, &mut self.effects);
+        let set_off_delay = state.replica.propose_set_off(clocks, &mut self.effects);
+        if let Some(delay) = [pause, cut_off_delay, set_off_delay].into_iter().flatten().min() {
             let time = *state.set_off_timer.insert(now + delay);
             self.set_off_timers.insert((time, link));
         }
@@ -28,6 +30,6 @@ impl Node {
 
     /// Returns whether no timer is for the maturity of an invoice, a retry or the end of a pause.
     pub(super) fn has_only_daily_set_offs(&self) -> bool {
-        self.set_off_timers.is_empty()
+        self.set_off_timers.iter().all(|(_, link)| self.links[link.get_index()].replica.has_only_daily_set_offs())
     }
 }

@@ -1,0 +1,108 @@
+//! What lifts may reserve, and the entries that they ask for.
+
+use std::time::Duration;
+
+use super::follower::Proposal;
+use super::precedence::Restriction;
+use super::{Clocks, Replica};
+use crate::{
+    Amount, Applied, Debts, Direction, Effects, Entry, LedgerEffect, LiftId, Operation, Outcome, Reservation,
+    ReservationStage, Reserve, Settle, Side, Time,
+};
+
+impl Replica {
+    /// Returns what lifts may reserve in the latest state.
+    pub fn get_debts(&self) -> Debts {
+        self.compute_debts(self.get_latest_state().booked_at)
+    }
+
+    pub(super) fn compute_debts(&self, time: Time) -> Debts {
+        let state = self.get_latest_state();
+        let [own, peer] = [self.side, self.side.get_opposite()].map(|upstream| state.get_lift_capacity(upstream, time));
+        let get_restorable = |amount| if self.has_stopped_restores { Amount::ZERO } else { amount };
+        Debts {
+            payable: peer.cancel,
+            receivable: own.cancel,
+            restorable_payable: get_restorable(own.restore),
+            restorable_receivable: get_restorable(peer.restore),
+            is_correctable: state.allows_corrections() && state.is_open(),
+            available_credit: state.get_limit(self.side) - state.get_debt(self.side)
+                + state.get_reserved_amount(self.side),
+        }
+    }
+
+    /// Returns the effect that tells loop detection of `entry`, which was just applied to the latest state.
+    pub(super) fn build_debts_effect(&self, entry: &Entry, applied: Applied) -> LedgerEffect {
+        let stage = match &entry.operation {
+            Operation::Settle(settle) if settle.outcome == Outcome::Aborted => Some(ReservationStage::Aborted),
+            Operation::Settle(_) => Some(ReservationStage::Committed),
+            Operation::Unlock(_) => None,
+            _ => Some(ReservationStage::Reserved),
+        };
+        LedgerEffect::Debts(self.connection, self.get_debts(), applied.reservation.zip(stage))
+    }
+
+    /// Returns whether an invoice of this end waits for reservations. A new restore could take the credit that it needs.
+    pub(super) fn has_blocked_invoice(&self) -> bool {
+        self.record.state.is_open() && self.outbox.list_restrictions(Restriction::BlockedBooking, 0).next().is_some()
+    }
+
+    /// Returns whether this end refuses new restores, because its own clock has reached a cut-off or an invoice waits.
+    fn refuses_restores(&self, clocks: Clocks) -> bool {
+        self.get_latest_state().get_cut_off_time().is_some_and(|time| time <= clocks.wall_time)
+            || self.has_blocked_invoice()
+            || self.precedence.received.has_blocked_invoice
+    }
+
+    /// Tells loop detection if restores have stopped or resumed without an entry. Returns the time until this end's next
+    /// cut-off.
+    pub fn update_restores(&mut self, clocks: Clocks, effects: &mut dyn Effects) -> Option<Duration> {
+        let cut_off_time = self.get_latest_state().get_cut_off_time();
+        let is_stopped = cut_off_time.is_some() && self.refuses_restores(clocks);
+        if std::mem::replace(&mut self.has_stopped_restores, is_stopped) != is_stopped && self.is_synced() {
+            let effect = LedgerEffect::Debts(self.connection, self.get_debts(), None);
+            // It follows the effects of the entries so far.
+            if self.side == Side::Sequencer { effects.emit_when_durable(effect) } else { effects.emit(effect) }
+        }
+        Some(cut_off_time.filter(|_| self.is_synced())? - clocks.wall_time).filter(|delay| !delay.is_zero())
+    }
+
+    /// Returns whether this end allows `reserve` as a new entry of either side. A due cut-off precedes it.
+    pub(super) fn allows_reserve(&self, reserve: &Reserve, clocks: Clocks) -> bool {
+        !self.is_clearing_paused()
+            && self.get_latest_state().get_cut_off_time().is_none_or(|time| time > clocks.booking_time)
+            && (reserve.direction == Direction::Cancel || !self.refuses_restores(clocks))
+    }
+
+    /// Returns whether this end must abort `reservation`, which the sequencer has appended before it could know the cause.
+    pub(super) fn refuses_reservation(&self, reservation: &Reservation, clocks: Clocks) -> bool {
+        let is_late = reservation.restored.get_restorable_amount(clocks.wall_time) < reservation.restored.get_amount();
+        let passes_invoice = reservation.reserve.direction == Direction::Restore && self.has_blocked_invoice();
+        self.side == Side::Follower && (self.is_clearing_paused() || is_late || passes_invoice)
+    }
+
+    /// Proposes a reservation on a synced trustline, as its upstream end. [`LedgerEffect::Reserved`] or
+    /// [`LedgerEffect::ReserveRefused`] follows, unless the connection ends first.
+    pub fn offer_reserve(&mut self, reserve: Reserve, clocks: Clocks, effects: &mut dyn Effects) {
+        let operation = Operation::Reserve(reserve);
+        if self.side == Side::Follower && self.allows_reserve(&reserve, clocks) {
+            self.send_proposal(operation, Proposal::Reserve(reserve.lift_id), effects);
+        } else if self.side == Side::Follower || self.append_own_entry(operation, clocks, effects).is_err() {
+            effects.emit(LedgerEffect::ReserveRefused(self.connection.link, reserve.lift_id));
+        }
+    }
+
+    /// Appends `settle` on a synced trustline. It does nothing if the reservation is only in the tail, or has ended.
+    pub fn settle_reservation(&mut self, settle: Settle, clocks: Clocks, effects: &mut dyn Effects) {
+        if self.record.state.find_reservation(settle.lift_id).is_some() {
+            let _already_settled = self.append_own_entry(Operation::Settle(settle), clocks, effects);
+        }
+    }
+
+    /// As the sequencer of a synced trustline, appends an [`Operation::Unlock`] if it is valid and the peer can read it.
+    pub fn unlock_reservation(&mut self, lift_id: LiftId, clocks: Clocks, effects: &mut dyn Effects) {
+        if self.side == Side::Sequencer && self.is_synced() {
+            let _not_locked = self.append_own_entry(Operation::Unlock(lift_id), clocks, effects);
+        }
+    }
+}
