@@ -8,8 +8,8 @@ use std::mem::discriminant;
 use super::follower::Proposal;
 use super::{Clocks, Replica, WINDOW_ENTRIES};
 use crate::{
-    Amount, Authenticator, Document, DocumentBody, DocumentKind, Effects, Entry, History, Operation, Origin, Rejection,
-    Setting, Side, Submission, TrustlineState,
+    Amount, Authenticator, Document, DocumentBody, DocumentKind, Effects, Entry, History, LedgerEffect, Operation,
+    Origin, Rejection, Setting, Side, Submission, TrustlineState,
 };
 
 const SUPERSEDED_CAUSE: &str =
@@ -51,7 +51,10 @@ impl Replica {
 
     /// Appends or proposes unsent documents, as far as the window allows and none waits for an answer.
     pub fn send_documents(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
-        while self.can_send_documents() {
+        for _ in 0..WINDOW_ENTRIES {
+            if !self.can_send_documents() {
+                return;
+            }
             let Some(position) = self.outbox.find_unsent().filter(|&position| !self.waits_for_peer_terms(position))
             else {
                 return;
@@ -59,30 +62,41 @@ impl Replica {
             let Some(submission) = self.outbox.get(position).map(|pending| pending.record.submission.clone()) else {
                 return;
             };
-            let predecessor = self.outbox.find_predecessor(position);
+            let (document, predecessor) = (&submission.document, self.outbox.find_predecessor(position));
             let is_taken = predecessor.map(|earlier| earlier.is_blocked || earlier.is_paused);
             if let Some(result) = self.find_pending_result(position, effects) {
                 self.resolve_document(position, result, clocks, effects);
             } else if is_taken == Some(true) {
                 self.resolve_document(position, Err(Rejection::Conflict), clocks, effects);
-            } else if is_taken.is_some() || self.depends_on_proposals(&submission) {
+            } else if is_taken.is_some() || self.depends_on_proposals(&submission) || self.attests_proposals(document) {
                 return;
-            } else if depends_on_log(&submission.document) && self.waits_for_opening(position) {
+            } else if document.body.get_ledger_version() > self.record.ledger_version {
+                self.outbox.suspend_document(position);
+                self.queue_document(position, clocks, effects);
+            } else if depends_on_log(document) && self.waits_for_opening(position)
+                || self.follows_blocked_document(position, document)
+            {
                 self.outbox.mark_sent(position);
                 self.handle_document_rejection(position, Rejection::Blocked, clocks, effects);
             } else if let Err(rejection) = self.send_document(position, submission, clocks, effects) {
                 self.handle_document_rejection(position, rejection, clocks, effects);
             }
         }
+        // Refused documents fill no window, so the disk paces them, and the other trustlines get their turns.
+        effects.emit_when_durable(LedgerEffect::ResumeSending(self.connection));
+    }
+
+    /// Returns the follower's documents that the sequencer has not answered.
+    pub(super) fn list_proposed_submissions(&self) -> impl Iterator<Item = &Submission> {
+        self.proposals.values().filter_map(|proposal| match proposal {
+            Proposal::Document(position) => Some(&self.outbox.get(*position)?.record.submission),
+            Proposal::Reserve(_) | Proposal::RaisedLimit | Proposal::Note | Proposal::SetOff => None,
+        })
     }
 
     /// Returns whether the follower needs the results of its unanswered documents to complete `submission`.
     fn depends_on_proposals(&self, Submission { document, options }: &Submission) -> bool {
-        let find_submission = |proposal: &Proposal| match proposal {
-            Proposal::Document(position) => Some(&self.outbox.get(*position)?.record.submission),
-            Proposal::Reserve(_) | Proposal::RaisedLimit | Proposal::Note | Proposal::SetOff => None,
-        };
-        let list_submissions = || self.proposals.values().filter_map(find_submission);
+        let list_submissions = || self.list_proposed_submissions();
         let list_proposed = || list_submissions().map(|submission| &submission.document);
         let state = &self.record.state;
         let may_exceed_limit = |amount| {
@@ -142,6 +156,7 @@ impl Replica {
             self.supersede_changes(position, &change, clocks, effects);
             self.send_operation(Operation::Document(change), Proposal::RaisedLimit, clocks, effects)?;
         }
+        let document = self.compress_document(document, effects);
         self.send_operation(Operation::Document(document), Proposal::Document(position), clocks, effects)
     }
 
@@ -155,7 +170,8 @@ impl Replica {
         match self.side {
             Side::Sequencer => self.append_own_entry(operation, clocks, effects),
             Side::Follower => {
-                self.check_peer_support(&operation).map(|()| self.send_proposal(operation, proposal, effects))
+                self.send_proposal(operation, proposal, effects);
+                Ok(())
             }
         }
     }

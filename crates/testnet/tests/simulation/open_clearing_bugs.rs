@@ -63,7 +63,6 @@ fn slow_disk_holds_the_other_edges_for_at_most_ten_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "bug 151")]
 fn invoice_is_saved_on_a_link_with_a_round_trip_of_eight_seconds() {
     let edges = list_ring_edges(0..4);
     let mut simulation = build_network(1, Duration::from_millis(10), &edges);
