@@ -5,7 +5,6 @@ use std::time::Duration;
 use sinbrook_ledger::{LinkId, RouteToken, Secret, Time};
 
 use crate::age::AgeClock;
-use crate::failure_detector::FailureDetector;
 use crate::record::{Edge, EdgeStage};
 use crate::{Direction, LiftRecord, RECOVERY_PERIOD, Signal};
 
@@ -23,15 +22,16 @@ pub(crate) struct Lift {
     pub token: Option<RouteToken>,
     /// Only the initiator has it, and only in the run that drew it.
     pub secret: Option<Secret>,
-    /// The upstream connection has ended, or the downstream neighbour has shut down.
-    pub is_early_window_closed: bool,
+    /// When the lift is unlocked unless it has a verdict by then. It is set while upstream requests an abort.
+    pub unlock_time: Option<Time>,
+    /// Among honest nodes the lift can no longer commit, but a failure downstream delays the abort.
+    pub is_unlocked: bool,
     /// The reveal timeout has ended early: a poll has come from downstream, or the initiator's reservation has returned
     /// while its trustline synced.
     pub is_stalled: bool,
     /// The lift counts against its neighbour's quota once it is inactive. The history that an old disk replays does not,
     /// because each of its commits must meet its other edge.
     pub is_evictable: bool,
-    pub failure_detector: FailureDetector,
     /// The latest signals since each trustline last synced, indexed by [`Direction`].
     pub received_signals: [Option<Signal>; 2],
     pub sent_signals: [Option<Signal>; 2],
@@ -52,10 +52,10 @@ impl Lift {
             age_updated_at: None,
             token: None,
             secret: None,
-            is_early_window_closed: false,
+            unlock_time: None,
+            is_unlocked: false,
             is_stalled: false,
             is_evictable: false,
-            failure_detector: FailureDetector::default(),
             received_signals: [None; 2],
             sent_signals: [None; 2],
             is_dirty: false,
@@ -76,10 +76,9 @@ impl Lift {
     }
 
     pub fn handle_signal(&mut self, direction: Direction, signal: Signal) {
-        if signal == Signal::Shutdown {
-            self.is_early_window_closed = true;
-        } else {
-            self.is_stalled |= (direction, signal) == (Direction::Downstream, Signal::Poll);
+        if signal != Signal::Shutdown {
+            self.is_stalled |= direction == Direction::Downstream && matches!(signal, Signal::Poll | Signal::Unlock);
+            self.is_unlocked |= (direction, signal) == (Direction::Downstream, Signal::Unlock);
             self.received_signals[direction as usize] = Some(signal);
         }
     }
@@ -97,11 +96,6 @@ impl Lift {
         Some(self.reserved_at? + self.record.schedule.get_reveal_timeout())
     }
 
-    /// Returns whether the early window has not timed out.
-    pub fn is_recent(&self, now: Time) -> bool {
-        self.reserved_at.is_some_and(|start| now < start + self.record.schedule.get_early_window())
-    }
-
     /// Advances the age to `now`, and returns its previous value.
     pub fn update_age(&mut self, now: Time, clock: &AgeClock) -> Duration {
         let age = clock.advance_age(now, self.record.age, self.age_updated_at.replace(now));
@@ -117,7 +111,7 @@ impl Lift {
             let real_age = match (self.reserved_at, direction) {
                 (Some(start), _) => Some(now - start),
                 (None, Direction::Downstream) => self.booked_at.map(|start| clock.get_wall_time(now) - start),
-                // With a wrong wall clock, a dishonest creditor could make the node abort before its debtor's deadline.
+                // With a wrong wall clock, a dishonest neighbour could make the node abort before the downstream deadline.
                 (None, Direction::Upstream) => None,
             };
             if self.record.verdict.is_none()
@@ -141,7 +135,7 @@ impl Lift {
         let awaits_reveal = verdict.is_none() && (schedule.is_initiator() || schedule.is_first());
         let timeouts = [
             self.get_reveal_end().filter(|&end| awaits_reveal && now < end),
-            self.is_pinging(now).then_some(self.failure_detector.round_end),
+            self.unlock_time,
             clock
                 .get_update_time(now, age.elapsed, self.get_min_checkpoint_age(), thresholds)
                 .filter(|_| self.depends_on_age()),

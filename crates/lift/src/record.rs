@@ -12,9 +12,9 @@ use crate::reachability::Reachability;
 /// One of a node's two edges on a loop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
-    /// The edge on which the node is the debtor.
+    /// The edge on which a commit gains the amount: the node is the debtor of a cancel, or the creditor of a restore.
     Upstream,
-    /// The edge on which the node is the creditor.
+    /// The edge on which the node reserves, and on which a commit gives the amount up.
     Downstream,
 }
 
@@ -37,7 +37,7 @@ impl Edge {
 /// How far a lift has come on one trustline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum EdgeStage {
-    /// The creditor has proposed the reservation, and both ends may not have it yet.
+    /// The upstream end has proposed the reservation, and both ends may not have it yet.
     Offered,
     /// The sequencer refused the offer, or the trustline has synced without it.
     Refused,
@@ -73,9 +73,9 @@ pub struct Split {
     pub amount: Amount,
     /// When the node learned of the split, on its wall clock.
     pub detected_at: Time,
-    /// The edge on which this node is the debtor. If it committed, the node gained `amount`.
+    /// If this edge committed, the node gained `amount`.
     pub upstream: Option<SplitEdge>,
-    /// The edge on which this node is the creditor. If it committed, the node lost `amount`.
+    /// If this edge committed, the node lost `amount`.
     pub downstream: Option<SplitEdge>,
 }
 

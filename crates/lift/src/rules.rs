@@ -17,14 +17,18 @@ pub enum Signal {
     /// The initiator got its reservation back in time.
     Reveal(Secret),
     /// Downstream: no node from 1 to the sender has the secret, and node 1 accepts no reveal any more. Upstream: the
-    /// reservation has reached a node with a recovered lift that has no record of forwarding or revealing it.
+    /// reservation has reached a node with a recovered lift that has no record of forwarding or revealing it, or
+    /// the initiator withdraws its reveal.
     Poll,
     /// An upstream node has aborted, or the initiator will never reveal.
     Cancel,
     /// The sender's verdict. A follower adds its [`Settle::consent`](sinbrook_ledger::Settle::consent).
     Decided(Verdict, Option<Authenticator>),
-    /// The sender shuts down, so its silence is no failure. This does not replace the previous signal.
+    /// Only release 0.4.0 sends this. It is ignored, and does not replace the previous signal.
     Shutdown,
+    /// Upstream: an abort was requested, and a failure downstream delays the answer. This is no verdict, because a
+    /// dishonest node may have requested the abort while the rest of the loop commits.
+    Unlock,
 }
 
 impl Signal {
@@ -33,7 +37,7 @@ impl Signal {
         match self {
             Self::Reveal(secret) => Some(secret),
             Self::Decided(verdict, _) => verdict.get_secret(),
-            Self::Poll | Self::Cancel | Self::Shutdown => None,
+            Self::Poll | Self::Cancel | Self::Shutdown | Self::Unlock => None,
         }
     }
 }
@@ -85,8 +89,8 @@ impl Lift {
     fn find_commit(&self, now: Time) -> Option<Secret> {
         let schedule = &self.record.schedule;
         // An earlier run of the last node may have aborted. A poll from upstream shows that nobody has learned of that.
-        let last_accepts_reveal =
-            !self.is_recovered() || self.has_peer_polled(Upstream) || self.record.age.elapsed >= RECOVERY_PERIOD;
+        let last_accepts_reveal = !self.is_unlocked
+            && (!self.is_recovered() || self.has_peer_polled(Upstream) || self.record.age.elapsed >= RECOVERY_PERIOD);
         let secrets = [
             self.get_peer_commit(Downstream),
             self.get_peer_commit(Upstream).filter(|_| !self.is_past_forward_cutoff()),
@@ -101,11 +105,7 @@ impl Lift {
         let has_refused = !self.is_recovered() && !self.knows_downstream();
         let has_missed_reveal = !self.is_recovered() && self.is_unrevealed_initiator() && !self.is_reveal_in_time(now);
         let has_poll_ended = schedule.is_last() && self.is_abort_requested() && self.has_peer_polled(Downstream);
-        self.has_peer_aborted(Downstream)
-            || has_refused
-            || has_missed_reveal
-            || has_poll_ended
-            || (self.is_pinging(now) && self.failure_detector.has_downstream_failed())
+        self.has_peer_aborted(Downstream) || has_refused || has_missed_reveal || has_poll_ended
     }
 
     /// The signal table. `has_caught_up` tells for each [`Direction`] whether that trustline is known, and has delivered
@@ -117,7 +117,7 @@ impl Lift {
             Some(Outcome::Aborted) if self.record.reachability.was_cut_off[direction as usize] => {
                 Verdict::UnconfirmedAbort
             }
-            // A creditor's abort is final at once. A debtor's is once the creditor's commit has had time to arrive.
+            // The upstream end's abort is final at once. The other end's is once a commit has had time to arrive.
             Some(Outcome::Aborted) if direction == Downstream || self.is_past_forward_cutoff() => Verdict::FinalAbort,
             Some(Outcome::Aborted) => Verdict::Abort,
         };
@@ -135,10 +135,13 @@ impl Lift {
         let is_initiator = self.record.schedule.is_initiator();
         let lacks_upstream = has_caught_up[Upstream as usize] && self.record.get_edge(Upstream).is_none();
         match direction {
+            // Node 1 accepts no reveal any more, so the last node can abort unless it has committed.
+            Upstream if is_initiator && self.is_unlocked => Some(Signal::Poll),
             _ if is_initiator && let Some(secret) = self.record.revealed_secret => Some(Signal::Reveal(secret)),
             // This is no verdict, because an earlier run may have forwarded the reservation.
             Upstream if self.is_cancelled() && !self.knows_downstream() => Some(Signal::Decided(Verdict::Abort, None)),
             Upstream if is_initiator || !self.knows_downstream() => self.is_recovered().then_some(Signal::Poll),
+            Upstream if self.is_unlocked => Some(Signal::Unlock),
             Upstream => self.is_stalled.then_some(Signal::Poll),
             // An initiator cannot have revealed without that edge, and an intermediary forgets it only after a refused offer.
             Downstream if lacks_upstream => Some(Signal::Cancel),
@@ -151,13 +154,21 @@ impl Lift {
         }
     }
 
-    /// Returns whether the node pings its neighbours, and aborts if only the downstream one is silent.
-    pub fn is_pinging(&self, now: Time) -> bool {
-        self.is_recent(now)
-            && !self.is_early_window_closed
-            && !self.record.schedule.is_initiator()
-            && self.record.verdict.is_none()
-            && self.is_abort_requested()
+    /// Unlocks the lift once an abort has been requested for the unlock delay. A recovered lift only passes unlocks on.
+    pub fn update_unlock(&mut self, now: Time) {
+        let is_waiting = self.record.verdict.is_none()
+            && !(self.is_unlocked || self.is_recovered() || self.record.schedule.is_initiator())
+            && self.is_abort_requested();
+        let unlock_time = self.unlock_time.unwrap_or(now + self.record.schedule.get_unlock_delay());
+        self.is_unlocked |= is_waiting && now >= unlock_time;
+        self.unlock_time = (is_waiting && now < unlock_time).then_some(unlock_time);
+    }
+
+    /// Returns whether the edge in `direction`, on which this node signals `signal`, is to be unlocked. Its downstream
+    /// end decides that.
+    pub fn is_edge_unlocked(&self, direction: Direction, signal: Option<Signal>) -> bool {
+        let downstream_signal = if direction == Upstream { signal } else { self.get_peer_signal(Downstream) };
+        downstream_signal == Some(Signal::Unlock) && signal.and_then(Signal::get_secret).is_none()
     }
 
     /// Returns whether the downstream edge can commit while the upstream edge can still abort.

@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use sinbrook_ledger::Reserve;
 
 use crate::age::{CLOCK_TOLERANCE, RECONNECT_GRACE};
-use crate::failure_detector::DETECTION_TIME;
 
 /// Any number of failures that end within this time never split a lift.
 pub const RECOVERY_PERIOD: Duration = Duration::from_hours(7 * 24);
@@ -14,9 +13,10 @@ pub const RECOVERY_PERIOD: Duration = Duration::from_hours(7 * 24);
 pub const STAGGER: Duration = Duration::from_mins(10);
 const REVEAL_BASE: Duration = Duration::from_secs(5);
 const REVEAL_PER_HOP: Duration = Duration::from_millis(100);
-/// The early window ends this long after the reveal timeout. A neighbour needs up to four syncs to pass a cancel on and
-/// the abort back, and its disk may hang in the last one.
-const EARLY_WINDOW_MARGIN: Duration = DETECTION_TIME.saturating_mul(4);
+/// A cancelled lift waits at least this long for the abort from downstream before it is unlocked.
+const MIN_UNLOCK_DELAY: Duration = Duration::from_secs(2);
+/// On a long loop it waits this long for each hop, so that an abort that is merely on its way costs no `unlock` entries.
+const UNLOCK_DELAY_PER_HOP: Duration = Duration::from_millis(160);
 /// One failed node on a loop of up to this length releases the other edges within 10 s.
 const SHORT_LOOP_HOP_COUNT: u16 = 12;
 /// A longer loop gets one more second for each further hop, up to this many, so that load delays it without aborting it.
@@ -26,7 +26,7 @@ const MAX_WRITE_WAIT: Duration = Duration::from_secs(12);
 
 // The 10 s release leaves one second for the signals.
 const _: () = assert!(
-    REVEAL_BASE.as_millis() + SHORT_LOOP_HOP_COUNT as u128 * REVEAL_PER_HOP.as_millis() + DETECTION_TIME.as_millis()
+    REVEAL_BASE.as_millis() + SHORT_LOOP_HOP_COUNT as u128 * REVEAL_PER_HOP.as_millis() + MIN_UNLOCK_DELAY.as_millis()
         <= 9_000
 );
 // A restart delays a node's age by the grace, and shifts it by up to two tolerances. Half of a stagger remains.
@@ -52,14 +52,14 @@ impl Schedule {
         Self { extension_seconds: missing_seconds.max(slack_seconds.into()).try_into().unwrap_or(u8::MAX), ..schedule }
     }
 
-    /// Returns the schedule of the creditor of `reserve`.
-    pub fn for_creditor(reserve: &Reserve) -> Self {
+    /// Returns the schedule of the upstream end of `reserve`.
+    pub fn for_upstream_end(reserve: &Reserve) -> Self {
         Self { position: reserve.position, hop_count: reserve.hop_count, extension_seconds: reserve.extension_seconds }
     }
 
-    /// Returns the schedule of the debtor of `reserve`.
-    pub(crate) fn for_debtor(reserve: &Reserve) -> Self {
-        Self { position: (reserve.position + 1) % reserve.hop_count, ..Self::for_creditor(reserve) }
+    /// Returns the schedule of the downstream end of `reserve`.
+    pub(crate) fn for_downstream_end(reserve: &Reserve) -> Self {
+        Self { position: (reserve.position + 1) % reserve.hop_count, ..Self::for_upstream_end(reserve) }
     }
 
     pub(crate) fn is_initiator(&self) -> bool {
@@ -81,9 +81,9 @@ impl Schedule {
         REVEAL_BASE + REVEAL_PER_HOP * u32::from(self.hop_count) + Duration::from_secs(self.extension_seconds.into())
     }
 
-    /// Returns the time within which a cancelled node may give up on a silent downstream neighbour.
-    pub fn get_early_window(&self) -> Duration {
-        self.get_reveal_timeout() + EARLY_WINDOW_MARGIN
+    /// Returns how long a cancelled node waits for the abort from downstream before it unlocks the lift.
+    pub fn get_unlock_delay(&self) -> Duration {
+        MIN_UNLOCK_DELAY.max(UNLOCK_DELAY_PER_HOP * u32::from(self.hop_count))
     }
 
     /// Returns how long one write may wait for those of other lifts. A hop has at most two writes in sequence, and

@@ -19,14 +19,12 @@ pub(super) struct Neighbour {
     pub caught_up_at: Option<Time>,
     /// Any connection of this run has done so.
     pub has_caught_up: bool,
-    pub pong_count: u32,
 }
 
 impl Participant {
     /// Adds the trustline with the next [`LinkId`], on which this node has `side`.
     pub fn add_link(&mut self, trustline: TrustlineId, side: Side) {
-        let neighbour =
-            Neighbour { trustline, side, is_synced: false, caught_up_at: None, has_caught_up: false, pong_count: 0 };
+        let neighbour = Neighbour { trustline, side, is_synced: false, caught_up_at: None, has_caught_up: false };
         self.neighbours.push(neighbour);
     }
 
@@ -42,12 +40,7 @@ impl Participant {
         self.clock.remove_connection();
         let neighbour = &mut self.neighbours[link.get_index()];
         (neighbour.is_synced, neighbour.caught_up_at) = (false, None);
-        // This node's clock may have stood still meanwhile, so that the window only seems to be open.
-        self.table.modify_active(|lift| {
-            let is_upstream = lift.record.get_edge(Direction::Upstream).is_some_and(|edge| edge.link == link);
-            lift.is_early_window_closed |= is_upstream;
-            is_upstream
-        });
+        self.table.modify_active(|lift| lift.record.edges.iter().flatten().any(|edge| edge.link == link));
     }
 
     /// Restarts the signals on a trustline that has just synced with these open `reservations`. An offer that is not
@@ -64,6 +57,7 @@ impl Participant {
             if let Some((lift, direction)) = self.modify_edge(link, lift_id, EdgeStage::Reserved) {
                 (lift.received_signals[direction as usize], lift.sent_signals[direction as usize]) = (None, None);
                 lift.is_evictable = true;
+                lift.is_unlocked |= reservation.is_unlocked;
                 if direction == Direction::Downstream {
                     lift.booked_at = Some(reservation.booked_at);
                 }
@@ -96,12 +90,6 @@ impl Participant {
             self.outputs.push_back(LiftOutput::Settle(link, settle));
         }
         Ok(())
-    }
-
-    /// Takes the answer to a [`LiftOutput::Ping`]. A neighbour that connects but cannot sync has failed all the same.
-    pub fn handle_pong(&mut self, link: LinkId) {
-        let neighbour = &mut self.neighbours[link.get_index()];
-        neighbour.pong_count = neighbour.pong_count.wrapping_add(neighbour.is_synced.into());
     }
 
     /// Takes the current reading of any peer's wall clock.

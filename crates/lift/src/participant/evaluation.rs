@@ -9,7 +9,7 @@ use super::{LiftOutput, Participant};
 use crate::lift::Lift;
 use crate::{Direction, Signal};
 
-/// How long a node that shuts down waits for its recent lifts.
+/// How long a node that shuts down waits for its recent lifts. A lift is recent until this long after its reveal timeout.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Participant {
@@ -26,8 +26,8 @@ impl Participant {
                 self.table.finish_lift(lift_id, &lift);
             } else {
                 self.age_lift(now, &mut lift);
-                self.ping_neighbours(now, &mut lift);
                 self.decide_lift(now, &mut lift);
+                lift.update_unlock(now);
                 self.send_signals(now, lift_id, &mut lift);
                 let timeout = lift.compute_timeout(now, &self.clock, self.get_caught_up_times(&lift));
                 self.table.reinsert_lift(lift_id, lift, timeout);
@@ -42,15 +42,10 @@ impl Participant {
     }
 
     fn continue_drain(&mut self, now: Time) {
-        let has_recent_lift = || self.table.iter_active().any(|(_, lift)| lift.is_recent(now));
-        if self.drain_end.take_if(|end| now >= *end || !has_recent_lift()).is_none() {
-            return;
+        let is_recent = |(_, lift): (_, &Lift)| lift.get_reveal_end().is_some_and(|end| now < end + DRAIN_TIMEOUT);
+        if self.drain_end.take_if(|end| now >= *end || !self.table.iter_active().any(is_recent)).is_some() {
+            self.outputs.push_back(LiftOutput::Drained);
         }
-        for (lift_id, lift) in self.table.iter_active().filter(|(_, lift)| lift.can_lose_amount()) {
-            let link = self.get_synced_link(lift, Direction::Upstream);
-            self.outputs.extend(link.map(|link| LiftOutput::Signal(link, lift_id, Signal::Shutdown)));
-        }
-        self.outputs.push_back(LiftOutput::Drained);
     }
 
     fn age_lift(&self, now: Time, lift: &mut Lift) {
@@ -59,16 +54,6 @@ impl Participant {
             lift.correct_age(now, &self.clock, self.get_caught_up_times(lift));
             let has_quorum = self.clock.has_quorum(self.neighbours.len());
             lift.update_reachability(previous_age, has_quorum, self.get_caught_up_times(lift));
-        }
-    }
-
-    fn ping_neighbours(&mut self, now: Time, lift: &mut Lift) {
-        if !lift.is_pinging(now) {
-            return;
-        }
-        let pong_counts = self.get_neighbours(lift).map(|found| found.map_or(0, |neighbour| neighbour.pong_count));
-        if lift.failure_detector.advance_round(now, pong_counts) {
-            self.outputs.extend(lift.record.edges.iter().flatten().map(|edge| LiftOutput::Ping(edge.link)));
         }
     }
 
@@ -98,7 +83,11 @@ impl Participant {
         let has_caught_up = Direction::ALL.map(|direction| self.has_caught_up(lift, direction));
         for direction in Direction::ALL {
             let Some(link) = self.get_synced_link(lift, direction) else { continue };
-            let Some(signal) = lift.choose_signal(now, direction, has_caught_up) else { continue };
+            let signal = lift.choose_signal(now, direction, has_caught_up);
+            if self.neighbours[link.get_index()].side == Side::Sequencer && lift.is_edge_unlocked(direction, signal) {
+                self.outputs.push_back(LiftOutput::Unlock(link, lift_id));
+            }
+            let Some(signal) = signal else { continue };
             if let Some(settle) = self.build_settle(link, lift_id, signal, lift.received_signals[direction as usize]) {
                 self.outputs.push_back(LiftOutput::Settle(link, settle));
             } else if lift.sent_signals[direction as usize].replace(signal) != Some(signal) {

@@ -32,8 +32,8 @@ pub enum LiftOutput {
     Signal(LinkId, LiftId, Signal),
     /// As the sequencer of a synced trustline, append this entry unless the reservation has ended.
     Settle(LinkId, Settle),
-    /// Ping the neighbour, unless a ping is unanswered.
-    Ping(LinkId),
+    /// As the sequencer of a synced trustline, unlock this reservation unless it is unlocked, restores or has ended.
+    Unlock(LinkId, LiftId),
     /// The node has reached a verdict.
     Decided(Outcome),
     /// Keep a split for the node's owner.
@@ -63,7 +63,7 @@ pub struct Participant {
 }
 
 impl Participant {
-    /// Restores the lifts of `records` as recovered ones. `seed` must be secret, and new in every run.
+    /// Loads the lifts of `records` as recovered ones. `seed` must be secret, and new in every run.
     pub fn new(seed: [u8; 32], signer: &dyn Signer, records: Vec<(LiftId, LiftRecord)>) -> Self {
         let mut table = LiftTable::default();
         for (lift_id, record) in records {

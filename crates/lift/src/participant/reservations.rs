@@ -19,8 +19,10 @@ pub(super) const UNMATCHED_SIGNAL: Signal = Signal::Decided(Verdict::FinalAbort,
 /// The next edge of a loop, as loop detection names it.
 #[derive(Clone, Copy, Debug)]
 pub struct NextHop {
-    /// The synced trustline on which this node is the creditor.
+    /// The synced trustline on which this node is upstream.
     pub link: LinkId,
+    /// Whether the lift cancels the neighbour's debt there, or restores this node's.
+    pub direction: sinbrook_ledger::Direction,
     /// The token for its `reserve` entry.
     pub token: RouteToken,
 }
@@ -32,7 +34,7 @@ pub struct LiftRequest {
     pub route: NextHop,
     /// The trustline of the last edge.
     pub upstream: LinkId,
-    /// The amount to cancel on each edge.
+    /// The amount to cancel or restore on each edge.
     pub amount: Amount,
     /// The number of edges.
     pub hop_count: u16,
@@ -60,7 +62,7 @@ impl Participant {
         let neighbour = &self.neighbours[link.get_index()];
         match self.table.modify(lift_id) {
             Some(known) if is_missing_edge(known, &lift.record, direction, link) => {
-                // The creditor may have synced with a copy of this node that lacked the entry, and aborted.
+                // The upstream end may have synced with a copy of this node that lacked the entry, and aborted.
                 known.is_stalled |= known.secret.is_some() && direction == Direction::Upstream && !neighbour.is_synced;
                 known.set_edge(direction, link, EdgeStage::Reserved);
             }
@@ -77,7 +79,7 @@ impl Participant {
     }
 
     /// Offers the reservation of a new lift downstream.
-    pub fn forward_lift(&mut self, lift_id: LiftId, NextHop { link, token }: NextHop) {
+    pub fn forward_lift(&mut self, lift_id: LiftId, NextHop { link, direction, token }: NextHop) {
         let Some(lift) = self.table.modify(lift_id) else { return };
         let LiftRecord { amount, schedule, upstream_trustline, .. } = lift.record;
         let Schedule { position, hop_count, extension_seconds } = schedule;
@@ -85,13 +87,13 @@ impl Participant {
         lift.set_edge(Direction::Downstream, link, EdgeStage::Offered);
         let upstream_tag = upstream_trustline.map(|trustline| self.apply_mask(lift_id, trustline.0));
         let reserve =
-            Reserve { extension_seconds, upstream_tag, token, ..Reserve::new(lift_id, amount, position, hop_count) };
+            Reserve { lift_id, amount, direction, position, hop_count, extension_seconds, upstream_tag, token };
         self.outputs.push_back(LiftOutput::Offer(link, reserve));
     }
 
     /// Takes an open reservation of a stored log at start. One without a record lacks only its acknowledgement. The
     /// previous run may have received that and forwarded the lift, so it must age although no neighbour is connected.
-    pub fn restore_reservation(&mut self, now: Time, link: LinkId, reservation: &Reservation) {
+    pub fn load_reservation(&mut self, now: Time, link: LinkId, reservation: &Reservation) {
         if self.table.modify(reservation.reserve.lift_id).is_none() {
             let (direction, mut lift) = self.derive_lift(now, link, reservation);
             lift.set_edge(direction, link, EdgeStage::Offered);
@@ -99,7 +101,7 @@ impl Participant {
         }
     }
 
-    /// Treats a new reservation of this node's debt as unmatched. It replaces [`Participant::handle_reserved`].
+    /// Treats a new reservation of the upstream neighbour as unmatched. It replaces [`Participant::handle_reserved`].
     pub fn reject_reservation(&mut self, link: LinkId, lift_id: LiftId) {
         if self.neighbours[link.get_index()].is_synced {
             self.outputs.push_back(LiftOutput::Signal(link, lift_id, UNMATCHED_SIGNAL));
@@ -143,11 +145,11 @@ impl Participant {
     fn derive_lift(&self, now: Time, link: LinkId, reservation: &Reservation) -> (Direction, Lift) {
         let reserve = &reservation.reserve;
         let neighbour = &self.neighbours[link.get_index()];
-        let (direction, schedule, upstream_trustline) = if reservation.debtor == neighbour.side {
-            (Direction::Upstream, Schedule::for_debtor(reserve), Some(neighbour.trustline))
+        let (direction, schedule, upstream_trustline) = if reservation.get_downstream() == neighbour.side {
+            (Direction::Upstream, Schedule::for_downstream_end(reserve), Some(neighbour.trustline))
         } else {
             let trustline = reserve.upstream_tag.map(|tag| TrustlineId(self.apply_mask(reserve.lift_id, tag)));
-            (Direction::Downstream, Schedule::for_creditor(reserve), trustline)
+            (Direction::Downstream, Schedule::for_upstream_end(reserve), trustline)
         };
         let mut lift = self.create_lift(now, reserve.amount, schedule);
         lift.record.upstream_trustline = upstream_trustline;

@@ -1,9 +1,9 @@
 //! A [`Participant`] at one position of a loop, on a virtual clock. It is the sequencer of all of its trustlines.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use sinbrook_ledger::*;
+use sinbrook_ledger::{Direction, *};
 use sinbrook_lift::*;
 
 pub const UPSTREAM: LinkId = LinkId(0);
@@ -32,12 +32,13 @@ pub struct Fixture {
     /// The latest signal on each current connection.
     pub signals: BTreeMap<LinkId, Signal>,
     pub settlements: BTreeMap<LinkId, Outcome>,
-    pub ping_count: usize,
+    pub unlocked_links: BTreeSet<LinkId>,
     pub stored_record: Option<LiftRecord>,
     /// The record is durable, because the node has asked for a sync or has restarted with it.
     has_synced: bool,
     /// The `reserve` entry of the downstream edge.
     reserve: Reserve,
+    upstream_direction: Direction,
     /// The open reservations in the neighbours' logs.
     pub reservations: BTreeMap<LinkId, Reservation>,
 }
@@ -60,10 +61,11 @@ impl Fixture {
             verdict: None,
             signals: BTreeMap::new(),
             settlements: BTreeMap::new(),
-            ping_count: 0,
+            unlocked_links: BTreeSet::new(),
             stored_record: None,
             has_synced: false,
             reserve: Reserve::new(secret.get_lift_id(), AMOUNT, position, HOP_COUNT),
+            upstream_direction: Direction::Cancel,
             reservations: BTreeMap::new(),
         };
         fixture.connect_links(&ALL_LINKS);
@@ -72,7 +74,15 @@ impl Fixture {
 
     /// Returns an intermediary with both edges reserved, or an initiator whose reservation has not returned.
     pub fn start_lift(position: u16) -> Self {
-        let (mut fixture, route) = (Self::new(position), NextHop { link: DOWNSTREAM, token: RouteToken::default() });
+        Self::start_directed_lift(position, [Direction::Cancel; 2])
+    }
+
+    /// Does the same with these directions on the upstream and the downstream edge.
+    pub fn start_directed_lift(position: u16, [upstream_direction, direction]: [Direction; 2]) -> Self {
+        let (mut fixture, route) = (
+            Self { upstream_direction, ..Self::new(position) },
+            NextHop { link: DOWNSTREAM, direction, token: RouteToken::default() },
+        );
         if position == 0 {
             let (upstream, min_reveal_timeout) = (UPSTREAM, Duration::ZERO);
             let request = LiftRequest { route, upstream, amount: AMOUNT, hop_count: HOP_COUNT, min_reveal_timeout };
@@ -95,9 +105,10 @@ impl Fixture {
     fn append_reservation(&mut self, link: LinkId) -> bool {
         let upstream =
             Reserve::new(self.reserve.lift_id, AMOUNT, (self.reserve.position + LAST) % HOP_COUNT, HOP_COUNT);
-        let (debtor, reserve) =
-            if link == DOWNSTREAM { (Side::Follower, self.reserve) } else { (Side::Sequencer, upstream) };
-        self.reservations.insert(link, Reservation::new(1, self.now, debtor.get_opposite(), reserve));
+        let upstream = Reserve { direction: self.upstream_direction, ..upstream };
+        let (author, reserve) =
+            if link == DOWNSTREAM { (Side::Sequencer, self.reserve) } else { (Side::Follower, upstream) };
+        self.reservations.insert(link, Reservation::new(1, self.now, author, reserve));
         self.participant.handle_reserved(self.now, link, &self.reservations[&link])
     }
 
@@ -189,7 +200,10 @@ impl Fixture {
                     self.signals.insert(link, signal);
                 }
                 LiftOutput::Settle(link, settle) => _ = self.settlements.insert(link, settle.outcome),
-                LiftOutput::Ping(_) => self.ping_count += 1,
+                LiftOutput::Unlock(link, _) => {
+                    self.unlocked_links.insert(link);
+                    self.reservations.entry(link).and_modify(|reservation| reservation.is_unlocked = true);
+                }
                 LiftOutput::Decided(outcome) => self.verdict = Some(outcome),
                 _ => {}
             }

@@ -1,5 +1,6 @@
 //! Reveals, polls and settlements of a node that has not restarted.
 
+use sinbrook_ledger::Direction::{self, Restore};
 use sinbrook_ledger::{Outcome, Secret};
 use sinbrook_lift::Signal::{Cancel, Poll, Reveal};
 
@@ -22,6 +23,26 @@ fn abort_from_upstream_is_only_a_cancel() {
     assert_eq!((node.verdict, node.get_signals()), (None, [None, Some(Cancel)]));
     node.receive_signal(DOWNSTREAM, ABORT);
     assert_eq!(node.settlements, [(UPSTREAM, Outcome::Aborted), (DOWNSTREAM, Outcome::Aborted)].into());
+}
+
+#[test]
+fn end_that_gives_up_value_has_the_final_abort_on_both_kinds_of_edge_also_with_an_empty_disk() {
+    for directions in [[Restore, Direction::Cancel], [Direction::Cancel, Restore], [Restore; 2]] {
+        let mut node = Fixture::start_directed_lift(2, directions);
+        assert_eq!(node.reservations[&DOWNSTREAM].reserve.direction, directions[1]);
+        node.stored_record = None;
+        node.restart_node(SECOND);
+        node.connect_links(&ALL_LINKS);
+        // Past the deadline, a commit from downstream alone must not cost this node the amount.
+        node.run_for(2 * WEEK);
+        assert_eq!(node.get_signals(), [Some(FINAL_ABORT); 2]);
+
+        let mut node = Fixture::start_directed_lift(2, directions);
+        node.receive_signal(UPSTREAM, FINAL_ABORT);
+        assert_eq!(node.verdict, None);
+        node.receive_signal(DOWNSTREAM, ABORT);
+        assert!(node.has_aborted());
+    }
 }
 
 #[test]

@@ -5,14 +5,19 @@ use std::time::Duration;
 use super::effects::Effect;
 use super::{Node, RequestId};
 use crate::identity::LiftId;
-use crate::ledger::{Outcome, Reservation, Side};
+use crate::ledger::{Direction, Operation, Outcome, Reservation, Reserve, Side};
 use crate::lift::{LiftOutput, LiftRequest, NextHop, ReservationStatus, Signal};
 use crate::storage::Write;
 use crate::wire::Message;
 use crate::{Amount, LinkId, Time};
 
-/// How long before the debtor's clock a sequencer may book a reservation of that debtor's debt.
+/// How long before the follower's clock a sequencer may book a reservation of its own.
 const MAX_BOOKING_LAG: Duration = Duration::from_hours(24);
+
+/// Returns by how much a commit of `reserve` lowers the debt, which is negative for a restore.
+fn get_cancelled_amount(reserve: &Reserve) -> Amount {
+    if reserve.direction == Direction::Restore { -reserve.amount } else { reserve.amount }
+}
 
 impl Node {
     /// Returns the open reservations, oldest first.
@@ -20,16 +25,16 @@ impl Node {
         self.lifts.list_reservations(now)
     }
 
-    /// Returns the debt of `debtor` on `link` that is reserved for lifts whose other edge at this node is committed.
+    /// Returns by how much the debt of `debtor` on `link` falls with the lifts whose other edge at this node is committed.
     pub fn sum_awaited_set_offs(&self, link: LinkId, debtor: Side) -> Amount {
         let replica = &self.links[link.get_index()].replica;
         let confirmed = &replica.record.state;
         let is_unconfirmed = |reservation: &&Reservation| reservation.sequence > confirmed.head.entry_count;
         (confirmed.reservations.iter().chain(replica.get_latest_state().reservations.iter().filter(is_unconfirmed)))
             .filter(|reservation| reservation.debtor == debtor)
-            .filter_map(|reservation| self.lifts.find_awaited_edge(reservation.reserve.lift_id))
-            .filter(|edge| edge.link == link)
-            .map(|edge| edge.amount)
+            .map(|reservation| reservation.reserve)
+            .filter(|reserve| self.lifts.find_awaited_edge(reserve.lift_id).is_some_and(|edge| edge.link == link))
+            .map(|reserve| get_cancelled_amount(&reserve))
             .sum()
     }
 
@@ -62,11 +67,11 @@ impl Node {
         self.drain_lifts(now);
     }
 
-    pub(super) fn handle_reserved(&mut self, now: Time, link: LinkId, reservation: Reservation, has_queued_hold: bool) {
+    pub(super) fn handle_reserved(&mut self, now: Time, link: LinkId, reservation: Reservation, is_refused: bool) {
         let replica = &self.links[link.get_index()].replica;
         let reservation = replica.remove_unreadable_tag(reservation, &self.effects);
-        let is_new_payable = replica.is_synced() && reservation.debtor == replica.side;
-        let is_blocked = is_new_payable && (replica.is_blocked() || has_queued_hold);
+        let is_new_offer = replica.is_synced() && reservation.get_downstream() == replica.side;
+        let is_blocked = is_new_offer && (replica.is_blocked() || is_refused);
         if is_blocked || self.check_backdating(now, link, &reservation) {
             return self.lifts.reject_reservation(link, reservation.reserve.lift_id);
         }
@@ -77,7 +82,7 @@ impl Node {
         }
     }
 
-    /// Returns whether the peer, as sequencer and creditor, booked a new `reservation` too long ago to be paid by it.
+    /// Returns whether the peer, as sequencer and upstream end, booked a new `reservation` too long ago to be paid by it.
     /// That also ends clearing on the connection.
     ///
     /// A sequencer that keeps its booking times in the past can book each invoice on a new day, which has a new daily
@@ -85,7 +90,7 @@ impl Node {
     fn check_backdating(&mut self, now: Time, link: LinkId, reservation: &Reservation) -> bool {
         let state = &mut self.links[link.get_index()];
         let is_backdated = state.replica.is_synced()
-            && (state.replica.side, reservation.debtor) == (Side::Follower, Side::Follower)
+            && (state.replica.side, reservation.get_downstream()) == (Side::Follower, Side::Follower)
             && now.min(now.shift(self.wall_clock_offset)) - reservation.booked_at > MAX_BOOKING_LAG;
         if is_backdated && state.clearing.epoch.is_some() {
             state.violation = Some("a reservation is booked more than a day behind this node's clock".into());
@@ -98,7 +103,7 @@ impl Node {
     pub(super) fn handle_settled(&mut self, link: LinkId, reservation: Reservation, sequence: u64, outcome: Outcome) {
         if outcome != Outcome::Aborted && reservation.debtor != self.links[link.get_index()].replica.side {
             let cleared_amount = &mut self.statistics.cleared_amount;
-            cleared_amount.0 = cleared_amount.0.saturating_add(reservation.reserve.amount.0);
+            cleared_amount.0 = cleared_amount.0.saturating_add(get_cancelled_amount(&reservation.reserve).0);
         }
         self.lifts.handle_settled(link, &reservation, sequence, outcome);
     }
@@ -123,10 +128,14 @@ impl Node {
                     self.links[link.get_index()].replica.settle_reservation(settle, clocks, &mut self.effects);
                     self.activate_link(link);
                 }
+                LiftOutput::Unlock(link, lift_id) => {
+                    let clocks = self.links[link.get_index()].get_clocks(now, self.wall_clock_offset);
+                    self.links[link.get_index()].replica.unlock_reservation(lift_id, clocks, &mut self.effects);
+                    self.activate_link(link);
+                }
                 LiftOutput::Refused(token) => self.handle_lift_refused(token),
                 LiftOutput::Sync(max_delay) => self.effects.require_sync_within(max_delay),
                 LiftOutput::Signal(link, lift_id, signal) => self.send_signal(link, lift_id, signal),
-                LiftOutput::Ping(link) => self.send_ping(link),
                 LiftOutput::Decided(Outcome::Committed(_)) => self.statistics.committed_lift_count += 1,
                 LiftOutput::Decided(Outcome::Aborted) => self.statistics.aborted_lift_count += 1,
                 LiftOutput::Split(split) => {
@@ -143,6 +152,10 @@ impl Node {
     fn send_signal(&mut self, link: LinkId, lift_id: LiftId, mut signal: Signal) {
         let replica = &self.links[link.get_index()].replica;
         let Some(reservation) = replica.record.state.find_reservation(lift_id) else { return };
+        if signal == Signal::Unlock && replica.record.ledger_version < Operation::Unlock(lift_id).get_ledger_version() {
+            // Release 0.4.0 cannot decode an unlock.
+            signal = Signal::Poll;
+        }
         if let (Signal::Decided(verdict, consent), Side::Follower) = (&mut signal, replica.side) {
             *consent = Some(replica.compute_consent(reservation, *verdict, self.effects.signer.as_ref()));
         }

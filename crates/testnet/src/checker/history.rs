@@ -25,7 +25,7 @@ pub struct SplitFirm {
     pub lift: LiftKey,
     /// The index of the firm.
     pub firm: u32,
-    /// The payables less the receivables that the lift cancelled.
+    /// The change of its receivables less its payables.
     pub gain: Amount,
 }
 
@@ -40,8 +40,12 @@ pub struct HistoryReport {
     pub invoice_count: u64,
     /// The sum of |balance| over all trustlines.
     pub total_debt: Amount,
-    /// The sum of all committed edges.
+    /// The sum of the committed cancelling edges, less `restored_amount`.
     pub lifted_amount: Amount,
+    /// The sum of the committed restoring edges.
+    pub restored_amount: Amount,
+    /// The number of edges that were unlocked, by whether they then committed.
+    pub unlocked_edge_counts: [u64; 2],
     /// The number of lifts that committed every edge, by hop count.
     pub committed_lift_counts: BTreeMap<u16, u64>,
     /// The number of lifts that aborted every edge that they reserved.
@@ -69,8 +73,8 @@ fn lacks_head(end: &LogSummary, head: Head) -> bool {
 }
 
 struct Edge<'a> {
-    creditor: u32,
-    debtor: u32,
+    upstream: u32,
+    downstream: u32,
     details: &'a LiftEdge,
 }
 
@@ -79,18 +83,27 @@ impl HistoryReport {
         self.violations.push(Violation::new(promise, message));
     }
 
+    /// Adds a settled `edge` to the totals.
+    pub(super) fn count_edge(&mut self, edge: &LiftEdge) {
+        self.unlocked_edge_counts[usize::from(edge.is_committed())] += u64::from(edge.unlocked_at.is_some());
+        if edge.is_committed() {
+            self.lifted_amount += edge.get_cancelled_amount();
+            self.restored_amount += if edge.is_restore { edge.amount } else { Amount::ZERO };
+        }
+    }
+
     pub(super) fn check_lifts(&mut self, summaries: &[LogSummary], faults: &FaultHistory) {
         let mut edges: Vec<Edge> = summaries
             .iter()
             .flat_map(|summary| {
                 summary.lift_edges.iter().map(|edge| Edge {
-                    creditor: summary.firm,
-                    debtor: summary.peer,
+                    upstream: summary.firm,
+                    downstream: summary.peer,
                     details: edge,
                 })
             })
             .collect();
-        edges.sort_unstable_by_key(|edge| (edge.details.lift, edge.details.position, edge.creditor));
+        edges.sort_unstable_by_key(|edge| (edge.details.lift, edge.details.position, edge.upstream));
         for lift_edges in edges.chunk_by(|first, second| first.details.lift == second.details.lift) {
             self.check_loop(lift_edges);
             if self.check_resolution(lift_edges, faults.healed_at) {
@@ -125,14 +138,17 @@ impl HistoryReport {
         let (first, last) = (&edges[0], &edges[edges.len() - 1]);
         let &LiftEdge { lift, amount, hop_count, .. } = first.details;
         let is_path = edges.iter().enumerate().all(|(index, edge)| usize::from(edge.details.position) == index)
-            && edges.windows(2).all(|pair| pair[0].debtor == pair[1].creditor);
-        let is_loop = edges.len() == usize::from(hop_count) && last.debtor == first.creditor;
+            && edges.windows(2).all(|pair| pair[0].downstream == pair[1].upstream);
+        let is_loop = edges.len() == usize::from(hop_count) && last.downstream == first.upstream;
+        let has_commit = edges.iter().any(|edge| edge.details.is_committed());
         let problem = if edges.iter().any(|edge| (edge.details.amount, edge.details.hop_count) != (amount, hop_count)) {
             "has edges with different amounts or hop counts"
         } else if !is_path {
             "has edges that are not one path from position 0"
-        } else if !is_loop && edges.iter().any(|edge| edge.details.is_committed()) {
+        } else if !is_loop && has_commit {
             "committed an edge without a closed loop"
+        } else if has_commit && 2 * edges.iter().filter(|edge| edge.details.is_restore).count() >= edges.len() {
+            "does not cancel more edges than it restores"
         } else {
             return;
         };
@@ -141,7 +157,7 @@ impl HistoryReport {
 
     /// Returns whether every edge is settled.
     fn check_resolution(&mut self, edges: &[Edge], healed_at: Time) -> bool {
-        for Edge { creditor, debtor, details } in edges {
+        for Edge { upstream, downstream, details } in edges {
             let deadline = details.reserved_at.max(healed_at) + get_resolution_timeout(details.hop_count);
             let problem = match details.settlement {
                 None => "is still open".into(),
@@ -154,7 +170,7 @@ impl HistoryReport {
                     format!("was open for {duration:?}")
                 }
             };
-            let message = format!("the reservation of lift {} by firm {creditor} at firm {debtor}", details.lift);
+            let message = format!("the reservation of lift {} by firm {upstream} at firm {downstream}", details.lift);
             self.add_violation(Promise::P4, format!("{message} {problem}"));
         }
         edges.iter().all(|edge| edge.details.settlement.is_some())
@@ -163,10 +179,10 @@ impl HistoryReport {
     fn check_atomicity(&mut self, edges: &[Edge], unreachable_firms: &BTreeSet<u32>) {
         let &LiftEdge { lift, hop_count, .. } = edges[0].details;
         let mut gains: BTreeMap<u32, Amount> = BTreeMap::new();
+        edges.iter().for_each(|edge| self.count_edge(edge.details));
         for edge in edges.iter().filter(|edge| edge.details.is_committed()) {
-            self.lifted_amount += edge.details.amount;
-            *gains.entry(edge.creditor).or_default() -= edge.details.amount;
-            *gains.entry(edge.debtor).or_default() += edge.details.amount;
+            *gains.entry(edge.upstream).or_default() -= edge.details.amount;
+            *gains.entry(edge.downstream).or_default() += edge.details.amount;
         }
         if gains.is_empty() {
             self.aborted_lift_count += 1;

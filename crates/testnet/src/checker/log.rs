@@ -3,6 +3,7 @@
 use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::identity::LiftId;
@@ -62,19 +63,23 @@ pub enum Answer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LiftKey(pub u64);
 
-/// One reservation, as its creditor's log has it.
+/// One reservation, as the log of its upstream end has it. A commit raises that end's debt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LiftEdge {
     /// The lift.
     pub lift: LiftKey,
     /// The reserved amount.
     pub amount: Amount,
-    /// The creditor's position on the loop.
+    /// The upstream end is the debtor, whose provisionally cancelled debt returns.
+    pub is_restore: bool,
+    /// The upstream end's position on the loop.
     pub position: u16,
     /// The number of edges on the loop.
     pub hop_count: u16,
     /// The booking time of the `reserve` entry.
     pub reserved_at: Time,
+    /// The booking time of the `unlock` entry.
+    pub unlocked_at: Option<Time>,
     /// `None` while the reservation is open.
     pub settlement: Option<Settlement>,
 }
@@ -82,7 +87,7 @@ pub struct LiftEdge {
 /// How a [`LiftEdge`] ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settlement {
-    /// The debt was cancelled.
+    /// The balance changed.
     pub is_committed: bool,
     /// The booking time of the `settle` entry.
     pub settled_at: Time,
@@ -107,9 +112,11 @@ pub struct LogSummary {
     pub balance: Amount,
     /// The part of `balance` that a lift may cancel.
     pub clearable_amount: Amount,
+    /// The debt of `peer` that lifts have cancelled provisionally. `balance` does not include it.
+    pub provisional_amount: Amount,
     /// The number of invoices that `firm` issued.
     pub invoice_count: u64,
-    /// The reservations in which `firm` is the creditor, in log order.
+    /// The reservations of which `firm` is the upstream end, in log order.
     pub lift_edges: Vec<LiftEdge>,
     /// The first violations that this end shows by itself.
     pub violations: Vec<Violation>,
@@ -165,7 +172,17 @@ impl fmt::Display for LiftKey {
 }
 
 impl LiftEdge {
-    /// Returns whether the debt was cancelled.
+    /// Returns by how much a commit lowers the debt, which is negative for a restore.
+    pub fn get_cancelled_amount(&self) -> Amount {
+        if self.is_restore { -self.amount } else { self.amount }
+    }
+
+    /// Returns the time until the reservation was unlocked or settled, unless it is still locked.
+    pub fn get_lock_duration(&self) -> Option<Duration> {
+        Some(self.unlocked_at.or(self.settlement.map(|settlement| settlement.settled_at))? - self.reserved_at)
+    }
+
+    /// Returns whether the balance changed.
     pub fn is_committed(&self) -> bool {
         self.settlement.is_some_and(|settlement| settlement.is_committed)
     }
@@ -220,6 +237,7 @@ impl<'a> Replay<'a> {
             tail_heads: Vec::new(),
             balance: Amount::ZERO,
             clearable_amount: Amount::ZERO,
+            provisional_amount: Amount::ZERO,
             invoice_count: 0,
             lift_edges: Vec::new(),
             violations: Vec::new(),
@@ -298,7 +316,16 @@ impl<'a> Replay<'a> {
         self.account.reserve(debtor, amount.0.into());
         let edges = &mut self.summary.lift_edges;
         let edge_index = (debtor != self.end.side).then(|| {
-            edges.push(LiftEdge { lift, amount, position, hop_count, reserved_at: entry.booked_at, settlement: None });
+            edges.push(LiftEdge {
+                lift,
+                amount,
+                is_restore: false,
+                position,
+                hop_count,
+                reserved_at: entry.booked_at,
+                unlocked_at: None,
+                settlement: None,
+            });
             edges.len() - 1
         });
         if self.reservations.insert(reserve.lift_id, OpenReservation { debtor, amount, edge_index }).is_some() {

@@ -29,7 +29,7 @@ pub struct LostFirms {
     peers: BTreeSet<u32>,
 }
 
-/// The creditor and the debtor of an edge, and its details.
+/// The upstream and the downstream firm of an edge, and its details.
 type Edge = ([u32; 2], LiftEdge);
 
 /// The result of checking one or more shards.
@@ -70,12 +70,12 @@ impl LostFirms {
 
     fn may_interrupt_lift(&self, edges: &[Edge]) -> bool {
         let is_open = edges.iter().any(|(_, edge)| edge.settlement.is_none());
-        edges.iter().any(|([creditor, debtor], edge)| {
-            let is_lost = self.is_disconnected([*creditor, *debtor]);
+        edges.iter().any(|([upstream, downstream], edge)| {
+            let is_lost = self.is_disconnected([*upstream, *downstream]);
             // The logs do not show where a path continues, and each of its ends may wait for its next neighbour.
             let is_missing = |position| edges.iter().all(|(_, other)| Some(other.position) != position);
-            let is_exposed_end = (self.peers.contains(creditor) && is_missing(edge.position.checked_sub(1)))
-                || (self.peers.contains(debtor) && is_missing(edge.position.checked_add(1)));
+            let is_exposed_end = (self.peers.contains(upstream) && is_missing(edge.position.checked_sub(1)))
+                || (self.peers.contains(downstream) && is_missing(edge.position.checked_add(1)));
             if edges.len() < edge.hop_count.into() { is_lost || is_exposed_end } else { is_lost && is_open }
         })
     }
@@ -124,12 +124,13 @@ impl ShardReport {
         let durations = edges.iter().filter_map(|(_, edge)| Some(edge.settlement?.settled_at - edge.reserved_at));
         self.history.longest_reservation = durations.fold(self.history.longest_reservation, Ord::max);
         let settled_edges = edges.iter().filter(|(_, edge)| edge.settlement.is_some());
+        settled_edges.clone().for_each(|(_, edge)| self.history.count_edge(edge));
         let amounts =
             settled_edges.map(|&(firms, edge)| (firms, if edge.is_committed() { edge.amount } else { Amount::ZERO }));
-        let cancelled_payables: HashMap<_, _> = amounts.clone().map(|([_, debtor], amount)| (debtor, amount)).collect();
+        let gained_amounts: HashMap<_, _> =
+            amounts.clone().map(|([_, downstream], amount)| (downstream, amount)).collect();
         for ([firm, _], amount) in amounts {
-            self.history.lifted_amount += amount;
-            let gain = cancelled_payables.get(&firm).map_or(Amount::ZERO, |&payable| payable - amount);
+            let gain = gained_amounts.get(&firm).map_or(Amount::ZERO, |&gained| gained - amount);
             if gain != Amount::ZERO && !lost_firms.contains(&firm) {
                 let message =
                     format!("lift {lift} through a lost host changed the net position of firm {firm} by {gain}");
@@ -147,6 +148,8 @@ impl ShardReport {
             invoice_count,
             total_debt,
             lifted_amount,
+            restored_amount,
+            unlocked_edge_counts,
             committed_lift_counts,
             aborted_lift_count,
             longest_reservation,
@@ -157,6 +160,9 @@ impl ShardReport {
         history.invoice_count += invoice_count;
         history.total_debt += total_debt;
         history.lifted_amount += lifted_amount;
+        history.restored_amount += restored_amount;
+        history.unlocked_edge_counts =
+            [0, 1].map(|index| history.unlocked_edge_counts[index] + unlocked_edge_counts[index]);
         for (hop_count, count) in committed_lift_counts {
             *history.committed_lift_counts.entry(hop_count).or_default() += count;
         }
@@ -199,8 +205,8 @@ mod tests {
         report
     }
 
-    fn find_committed_edge(summaries: &mut [LogSummary], creditor: u32) -> &mut LiftEdge {
-        let ends = summaries.iter_mut().filter(|summary| summary.firm == creditor);
+    fn find_committed_edge(summaries: &mut [LogSummary], upstream: u32) -> &mut LiftEdge {
+        let ends = summaries.iter_mut().filter(|summary| summary.firm == upstream);
         ends.flat_map(|summary| &mut summary.lift_edges)
             .filter(|edge| edge.is_committed())
             .min_by_key(|edge| edge.lift)

@@ -81,6 +81,8 @@ pub(crate) mod tests {
             shown_heads: &[],
         };
         let edge = LiftEdge {
+            is_restore: false,
+            unlocked_at: None,
             lift: LiftKey(1),
             amount: Amount(1),
             position: 0,

@@ -1,20 +1,18 @@
 //! An initiator or an intermediary tells its two neighbours whatever it likes, at the worst times.
 
-use std::time::Duration;
-
 use rand::rngs::Xoshiro256PlusPlus as Random;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
-use sinbrook_protocol::Time;
 use sinbrook_protocol::identity::{LiftId, Secret};
-use sinbrook_protocol::ledger::Verdict;
+use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason, Setting, Verdict};
 use sinbrook_protocol::lift::{RECOVERY_PERIOD, Schedule};
 use sinbrook_protocol::wire::{Message, Signal};
-use sinbrook_testnet::simulator::{FaultKind, Options};
+use sinbrook_protocol::{Amount, Time};
+use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Options, build_invoice};
 
 use crate::campaign::get_seeds;
-use crate::support::{Ring, SECOND, SimulationExt};
+use crate::support::{DAY, DEBT, LIMIT, MINUTE, Ring, SAVED, SECOND, SimulationExt};
 
 const HOP_COUNT: u16 = 6;
 
@@ -38,7 +36,7 @@ fn draw_time(random: &mut Random, start: Time, schedule: Schedule) -> Time {
     let ages = [
         SECOND / 4,
         schedule.get_reveal_timeout(),
-        schedule.get_early_window(),
+        schedule.get_reveal_timeout() + schedule.get_unlock_delay(),
         RECOVERY_PERIOD,
         schedule.get_forward_cutoff(),
         schedule.get_deadline(),
@@ -70,7 +68,7 @@ fn run_attacker(seed: u64) {
         Verdict::UnconfirmedAbort,
         Verdict::ConfirmedCommit(secret),
     ];
-    let mut signals = vec![Signal::Reveal(secret), Signal::Cancel, Signal::Poll, Signal::Shutdown];
+    let mut signals = vec![Signal::Reveal(secret), Signal::Cancel, Signal::Poll, Signal::Shutdown, Signal::Unlock];
     signals.extend(verdicts.map(|verdict| Signal::Decided(verdict, None)));
     let mut time = draw_time(&mut random, ring.start, schedule);
     for _ in 0..random.random_range(1..=4) {
@@ -85,6 +83,14 @@ fn run_attacker(seed: u64) {
         let earliest_time = if attacker == 0 { ring.start } else { ring.start + SECOND / 2 };
         send_signal(&mut ring, time.max(earliest_time), [attacker, receiver], secret.get_lift_id(), signal);
     }
+    if random.random() {
+        let firm = ring.get_firm(attacker + random.random_range(1..HOP_COUNT));
+        let kinds =
+            [FaultKind::Pause(firm), FaultKind::Crash(firm, CrashKind::PowerLoss), FaultKind::Partition([firm].into())];
+        let (start, kind) = (ring.start + SECOND.mul_f64(random.random()), kinds.choose(&mut random).unwrap().clone());
+        let duration = *[3 * SECOND, MINUTE, 2 * DAY].choose(&mut random).unwrap();
+        ring.simulation.add_fault(Fault { start: start.max(ring.simulation.get_time()), duration, kind });
+    }
     ring.simulation.run_for(SECOND / 2);
     ring.simulation.switch_clearing(false);
     ring.simulation.run_until(ring.start + schedule.get_deadline() + 10 * SECOND);
@@ -95,36 +101,87 @@ fn run_attacker(seed: u64) {
 }
 
 #[test]
-fn lying_initiator_or_intermediary_takes_nothing_from_a_reachable_firm_with_honest_neighbours() {
+fn lying_initiator_or_intermediary_takes_nothing_from_a_firm_with_honest_neighbours() {
     get_seeds().into_par_iter().for_each(run_attacker);
 }
 
-/// Returns the shortfalls if node 3 has a `pause` while the initiator cancels one way and reveals the other way.
-fn equivocate_during_pause(pause: Duration) -> Vec<u16> {
+/// Returns a fully reserved loop whose initiator sends only what the test injects, and the secret of its lift.
+fn start_attack() -> (Ring, Secret) {
     let secret = learn_secret(Options::default());
     let mut ring = Ring::start(HOP_COUNT, Options::default());
     ring.drop_signals(0);
     ring.run_until_reserved(HOP_COUNT - 1);
-    ring.simulation.switch_clearing(false);
-    ring.simulation.start_fault(FaultKind::Pause(ring.get_firm(3)), pause);
-    let now = ring.simulation.get_time();
-    send_signal(&mut ring, now, [0, 1], secret.get_lift_id(), Signal::Cancel);
-    send_signal(&mut ring, now, [0, HOP_COUNT - 1], secret.get_lift_id(), Signal::Reveal(secret));
-    ring.simulation.run_for(10 * SECOND);
-    list_shortfalls(&ring, 0)
+    (ring, secret)
 }
 
-/// This is the first limit in `docs/promises.md`. It shows that `list_shortfalls` can fail, and whom the limit affects.
+/// The initiator cancels one way and reveals the other way, while node 3 is away.
 #[test]
-fn attacker_can_split_only_a_firm_that_pauses_for_two_seconds_at_that_moment() {
-    for (pause, expected_positions) in [(Duration::from_millis(1800), vec![]), (3 * SECOND, vec![3])] {
-        assert_eq!(equivocate_during_pause(pause), expected_positions);
+fn lying_initiator_takes_nothing_from_a_firm_that_pauses_or_crashes() {
+    let faults = [FaultKind::Pause, FaultKind::Sleep, |firm| FaultKind::Crash(firm, CrashKind::PowerLoss)];
+    for (build_fault, duration) in faults.into_iter().flat_map(|fault| [(fault, 3 * SECOND), (fault, 6 * DAY)]) {
+        let (mut ring, secret) = start_attack();
+        ring.simulation.switch_clearing(false);
+        ring.simulation.start_fault(build_fault(ring.get_firm(3)), duration);
+        let now = ring.simulation.get_time();
+        send_signal(&mut ring, now, [0, 1], secret.get_lift_id(), Signal::Cancel);
+        send_signal(&mut ring, now, [0, HOP_COUNT - 1], secret.get_lift_id(), Signal::Reveal(secret));
+        ring.simulation.run_for(5 * SECOND / 2);
+        assert!(!ring.is_locked(1) && !ring.is_cancelled(1));
+        // The edge between nodes 1 and 2 commits late, although both have restarted since it was unlocked.
+        for position in [1, 2] {
+            ring.simulation.start_fault(FaultKind::Crash(ring.get_firm(position), CrashKind::EmptyDisk), SECOND);
+            ring.simulation.run_for(5 * SECOND);
+        }
+        ring.simulation.run_for(duration + MINUTE);
+        assert!((1..HOP_COUNT - 1).all(|edge| ring.is_cancelled(edge)), "{:?}", ring.simulation.get_faults());
+    }
+}
+
+/// The initiator cancels, is silent until another loop has had time to take the unlocked debt of node 3 to node 2, and
+/// then commits. If that loop took it without room for the late commit, both would be split while they wait for room.
+#[test]
+fn unlocked_debt_is_lifted_again_only_as_far_as_its_late_commit_has_room() {
+    for reverse_limit in [Amount::ZERO, Amount(DEBT.0 / 4), LIMIT] {
+        let (mut ring, secret) = start_attack();
+        let ([creditor, debtor], spare) = ([2, 3].map(|position| ring.get_firm(position)), u32::from(HOP_COUNT));
+        let now = ring.simulation.get_time();
+        send_signal(&mut ring, now, [0, 1], secret.get_lift_id(), Signal::Cancel);
+        let body = DocumentBody::Amend(vec![Setting::GrantedLimit(reverse_limit)]);
+        assert_eq!(ring.simulation.post_document(debtor, creditor, Document { number: "limit".into(), body }), SAVED);
+        for (firm, peer) in [(debtor, spare), (spare, creditor)] {
+            ring.simulation.open_trustline([firm, peer], [LIMIT; 2]);
+            ring.simulation.submit(now, firm, peer, build_invoice("1", DEBT));
+        }
+        ring.simulation.run_for(10 * MINUTE);
+        assert_eq!(ring.simulation.get_debt(debtor, creditor), DEBT - reverse_limit.min(DEBT));
+
+        ring.simulation.switch_clearing(false);
+        let commit = Signal::Decided(Verdict::Commit(secret), None);
+        send_signal(&mut ring, now, [0, HOP_COUNT - 1], secret.get_lift_id(), commit);
+        ring.simulation.run_for(SECOND);
+        for firm in (2..HOP_COUNT - 1).map(|position| ring.get_firm(position)) {
+            let debts = ring.simulation.get_peers(firm).into_iter().map(|peer| ring.simulation.get_debt(firm, peer));
+            assert_eq!(debts.sum::<Amount>(), Amount::ZERO, "net position with a reverse limit of {reverse_limit}");
+        }
+        assert_eq!(ring.simulation.get_debt(creditor, debtor), reverse_limit.min(DEBT));
+        assert!(ring.simulation.summarize_logs().iter().all(|summary| summary.violations.is_empty()));
     }
 }
 
 #[test]
-#[should_panic(expected = "bug 802")]
-fn lying_initiator_takes_nothing_from_a_firm_that_pauses_for_three_seconds() {
-    let positions = equivocate_during_pause(3 * SECOND);
-    assert!(positions.is_empty(), "bug 802: the nodes {positions:?} have lost the amount");
+fn documents_do_not_wait_for_an_unlocked_reservation() {
+    let (mut ring, secret) = start_attack();
+    let ([creditor, debtor], now) = ([2, 3].map(|position| ring.get_firm(position)), ring.simulation.get_time());
+    send_signal(&mut ring, now, [0, 1], secret.get_lift_id(), Signal::Cancel);
+    ring.simulation.run_for(3 * SECOND);
+    let (invoices, announcement) = (Vec::new(), Some("1".to_string()));
+    for (firm, peer, body) in [
+        (debtor, creditor, DocumentBody::Amend(vec![Setting::GrantedLimit(Amount::ZERO)])),
+        (debtor, creditor, DocumentBody::Hold { amount: DEBT, reason: HoldReason::Payment, invoices: Vec::new() }),
+        (creditor, debtor, DocumentBody::Payment { amount: DEBT, invoices, announcement }),
+        (creditor, debtor, build_invoice("", LIMIT).body),
+    ] {
+        assert_eq!(ring.simulation.post_document(firm, peer, Document { number: "1".into(), body }), SAVED);
+    }
+    assert!(ring.find_reservation(2).is_some());
 }

@@ -99,7 +99,7 @@ fn create_mutator(simulation: &Simulation, mutations: Vec<(usize, Vec<Mutation>)
 fn compute_last_deadline(simulation: &Simulation) -> Duration {
     (1..FIRM_COUNT - 1)
         .flat_map(|firm| &simulation.get_view(firm, firm + 1).record.state.reservations)
-        .map(|reservation| Schedule { position: 0, ..Schedule::for_creditor(&reservation.reserve) }.get_deadline())
+        .map(|reservation| Schedule { position: 0, ..Schedule::for_upstream_end(&reservation.reserve) }.get_deadline())
         .fold(Duration::ZERO, Duration::max)
 }
 

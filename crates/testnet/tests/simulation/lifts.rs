@@ -33,7 +33,7 @@ fn assert_fault_is_contained(ring: &mut Ring, position: u16, kind: FaultKind, du
     ring.simulation.start_fault(kind, duration);
     ring.simulation.run_for(10 * SECOND);
     for edge in (position + 1..position + ring.hop_count - 1).map(|edge| edge % ring.hop_count) {
-        assert_eq!(ring.find_reservation(edge), None, "edge {edge}, {:?}", ring.simulation.get_faults());
+        assert!(!ring.is_locked(edge), "edge {edge}, {:?}", ring.simulation.get_faults());
     }
     assert_eq!(ring.simulation.assert_promises(&[]).total_debt, Amount::ZERO, "{:?}", ring.simulation.get_faults());
 }
@@ -227,7 +227,7 @@ fn slow_disk_holds_the_other_edges_for_at_most_ten_seconds_and_two_syncs() {
         let summaries = simulation.summarize_logs();
         let summary = summaries.iter().find(|summary| ![summary.firm, summary.peer].contains(&slow_firm)).unwrap();
         for edge in &summary.lift_edges {
-            let duration = edge.settlement.unwrap().settled_at - edge.reserved_at;
+            let duration = edge.get_lock_duration().unwrap();
             assert!(duration <= 10 * SECOND + 2 * sync_time, "seed {seed} holds the edge for {duration:?}");
         }
     });

@@ -18,7 +18,7 @@ fn start_ring(milliseconds: u64) -> Ring {
 }
 
 #[test]
-fn two_firms_that_shut_down_at_any_moment_leave_nothing_reserved_between_the_others() {
+fn two_firms_that_shut_down_at_any_moment_leave_nothing_locked_between_the_others() {
     (0..100).into_par_iter().for_each(|step| {
         for positions in [[0, 6], [3, 8], [1, 11]] {
             let mut ring = start_ring(10 * step);
@@ -28,7 +28,7 @@ fn two_firms_that_shut_down_at_any_moment_leave_nothing_reserved_between_the_oth
             ring.simulation.run_for(11 * SECOND);
             assert!(positions.iter().all(|&position| ring.simulation.get_node(ring.get_firm(position)).is_none()));
             let mut edges = (0..12).filter(|edge| !positions.contains(edge) && !positions.contains(&((edge + 1) % 12)));
-            assert!(edges.all(|edge| ring.find_reservation(edge).is_none()), "{step} {positions:?}");
+            assert!(edges.all(|edge| !ring.is_locked(edge)), "{step} {positions:?}");
             assert_eq!(ring.simulation.assert_promises(&[]).total_debt, Amount::ZERO);
         }
     });

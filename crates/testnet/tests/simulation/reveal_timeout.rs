@@ -48,15 +48,16 @@ fn start_lift_after_pauses(lead_times: &[Duration]) -> (Simulation, u32) {
     (simulation, initiator)
 }
 
-/// Pauses one firm during that lift, and returns the number of reservations between the others after 10 s.
+/// Pauses one firm during that lift, and returns the number of locked reservations between the others after 10 s.
 fn count_unreleased_edges(lead_times: &[Duration]) -> usize {
     let (mut simulation, initiator) = start_lift_after_pauses(lead_times);
     let failed_firm = (initiator + 6) % HOP_COUNT;
     simulation.start_fault(FaultKind::Pause(failed_firm), 30 * SECOND);
     simulation.run_for(10 * SECOND);
     let firms = (1..HOP_COUNT - 1).map(|offset| (failed_firm + offset) % HOP_COUNT);
-    let count =
-        firms.map(|firm| simulation.get_view(firm, (firm + 1) % HOP_COUNT).record.state.reservations.len()).sum();
+    let reservations =
+        firms.flat_map(|firm| &simulation.get_view(firm, (firm + 1) % HOP_COUNT).record.state.reservations);
+    let count = reservations.filter(|reservation| !reservation.is_unlocked).count();
     assert_eq!(simulation.assert_promises(&[]).total_debt, Amount::ZERO);
     count
 }

@@ -167,13 +167,18 @@ impl Ring {
         view.record.state.reservations.first().copied()
     }
 
+    /// Returns whether the downstream edge of `position` has a reservation that is not unlocked.
+    pub fn is_locked(&self, position: u16) -> bool {
+        self.find_reservation(position).is_some_and(|reservation| !reservation.is_unlocked)
+    }
+
     /// Runs until the downstream edge of `position` is reserved, and returns that firm's schedule.
     pub fn run_until_reserved(&mut self, position: u16) -> Schedule {
         let (firm, peer) = (self.get_firm(position), self.get_firm(position + 1));
         let is_reserved =
             |simulation: &Simulation| !simulation.get_view(firm, peer).record.state.reservations.is_empty();
         assert!(self.simulation.run_until_condition(REST_TIMEOUT, is_reserved));
-        Schedule::for_creditor(&self.find_reservation(position).unwrap().reserve)
+        Schedule::for_upstream_end(&self.find_reservation(position).unwrap().reserve)
     }
 
     /// Runs until the intermediary at `position` has its upstream reservation, and returns that time.

@@ -9,8 +9,15 @@ use sinbrook_protocol::wire::{self, Frame, LedgerMessage, Message};
 use sinbrook_testnet::checker::{LiftKey, LogSummary};
 use sinbrook_testnet::simulator::{Direction, START_TIME, Simulation};
 
-/// A lift, the lower and the higher firm of one of its edges, and whether the entry is the settlement.
-type EntryKey = (LiftKey, u32, u32, bool);
+/// A lift, the lower and the higher firm of one of its edges, and the kind of the entry.
+type EntryKey = (LiftKey, u32, u32, Step);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Step {
+    Reserve,
+    Unlock,
+    Settle,
+}
 
 pub struct Recorder {
     first_arrivals: Arc<Mutex<HashMap<EntryKey, Time>>>,
@@ -38,8 +45,8 @@ impl Recorder {
                 }
                 trace_frame(time, peer, firm, frame);
                 assert_eq!(wire::decode::<Frame>(&wire::encode(frame)).as_ref(), Ok(&*frame));
-                for (lift, is_settlement) in frame.messages.iter().flat_map(list_lift_entries) {
-                    let key = (lift, firm.min(peer), firm.max(peer), is_settlement);
+                for (lift, step) in frame.messages.iter().flat_map(list_lift_entries) {
+                    let key = (lift, firm.min(peer), firm.max(peer), step);
                     first_arrivals.lock().unwrap().entry(key).or_insert(time);
                 }
             };
@@ -54,21 +61,23 @@ impl Recorder {
         for LogSummary { firm, peer, lift_edges, .. } in summaries {
             let (low, high) = (*firm.min(peer), *firm.max(peer));
             for edge in lift_edges {
-                edge.reserved_at = first_arrivals[&(edge.lift, low, high, false)];
+                edge.reserved_at = first_arrivals[&(edge.lift, low, high, Step::Reserve)];
+                edge.unlocked_at = first_arrivals.get(&(edge.lift, low, high, Step::Unlock)).copied();
                 if let Some(settlement) = &mut edge.settlement {
-                    settlement.settled_at = first_arrivals[&(edge.lift, low, high, true)];
+                    settlement.settled_at = first_arrivals[&(edge.lift, low, high, Step::Settle)];
                 }
             }
         }
     }
 }
 
-fn list_lift_entries(message: &Message) -> impl Iterator<Item = (LiftKey, bool)> {
+fn list_lift_entries(message: &Message) -> impl Iterator<Item = (LiftKey, Step)> {
     let entries =
         if let Message::Ledger(LedgerMessage::Entries { entries, .. }) = message { entries.as_slice() } else { &[] };
     entries.iter().filter_map(|entry| match entry.operation {
-        Operation::Reserve(reserve) => Some((reserve.lift_id.into(), false)),
-        Operation::Settle(settle) => Some((settle.lift_id.into(), true)),
+        Operation::Reserve(reserve) => Some((reserve.lift_id.into(), Step::Reserve)),
+        Operation::Unlock(lift_id) => Some((lift_id.into(), Step::Unlock)),
+        Operation::Settle(settle) => Some((settle.lift_id.into(), Step::Settle)),
         _ => None,
     })
 }

@@ -63,7 +63,7 @@ pub fn check_release_times(simulation: &Simulation, summaries: &[LogSummary]) ->
     let is_covered = |edge: &&LiftEdge| edge.hop_count <= 12 && simulation.get_options().link_delay <= MAX_LINK_DELAY;
     for LogSummary { firm, peer, lift_edges, .. } in summaries {
         for edge in lift_edges.iter().filter(is_covered).filter(|_| !is_separating(fault, *firm, *peer)) {
-            let duration = get_duration(edge);
+            let duration = edge.get_lock_duration().unwrap_or(Duration::MAX);
             ensure!(
                 duration <= MAX_RELEASE_TIME + slowness,
                 "release: lift {} held {firm}-{peer} for {duration:?}",
