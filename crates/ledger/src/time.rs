@@ -61,6 +61,14 @@ impl Date {
         Self(self.0.saturating_add(day_count))
     }
 
+    /// Returns the year of a date that [`Self::is_in_range`].
+    pub(crate) fn get_year(self) -> i32 {
+        let count_leap_days = |year: i32| (year - 1) / 4 - (year - 1) / 100 + (year - 1) / 400;
+        let get_first_day = |year: i32| 365 * (year - 1970) + count_leap_days(year) - count_leap_days(1970);
+        let estimate = 1970 + self.0.div_euclid(365);
+        (estimate - 2..=estimate + 1).rfind(|&year| get_first_day(year) <= self.0).unwrap_or(estimate)
+    }
+
     /// Returns 00:00 UTC of this date.
     pub fn get_start(self) -> Time {
         Time(i64::from(self.0).saturating_mul(MICROSECONDS_PER_DAY))

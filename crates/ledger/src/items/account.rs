@@ -50,8 +50,6 @@ pub(crate) struct Account {
     pub early_volume: Total,
     /// The comparison of the two volumes at the last statement.
     pub pays_early: bool,
-    /// The set-offs that fell on invoices which other money had paid.
-    pub paid_set_off_amount: Amount,
 }
 
 /// The parts of a statement that the log has so far.

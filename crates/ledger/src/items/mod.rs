@@ -14,6 +14,7 @@ mod buffer;
 mod credits;
 mod holds;
 mod limits;
+mod old_notes;
 mod pending;
 mod review;
 mod row;
@@ -52,8 +53,10 @@ pub(crate) struct OpenItems {
     pub excess_holds: Sides<Total>,
     /// By creditor: the latest date of a payment or a credit note.
     pub last_credit_dates: Sides<Option<Date>>,
-    /// By creditor: what set-offs have paid of its invoices.
+    /// By creditor: the sum of the set-offs of its invoices, with what they have left as credit.
     pub set_off_amounts: Sides<Amount>,
+    /// By creditor: the set-offs that found their debt paid by other money.
+    pub paid_set_off_amounts: Sides<Amount>,
     /// By creditor.
     pub accounts: Sides<Option<Box<Account>>>,
     /// When the first immature item matures, or the booking time of an entry that deferred a set-off.

@@ -105,14 +105,35 @@ impl Allocator<'_> {
         }
     }
 
-    /// Ends the pending credits on the account of `creditor` that its source covers.
-    pub(super) fn review_records(&mut self, creditor: Side) {
-        let are_questions_covered = self.items.get_source(creditor) == Source::Books;
-        for is_question in [true, false].into_iter().filter(|is_question| are_questions_covered || !is_question) {
-            self.scan_rows(Queue::from_pending(creditor, is_question), |allocator, _, row| {
-                row.into_pending_record().into_iter().for_each(|record| allocator.review_record(record));
-            });
+    /// Ends the pending credits on the account of `creditor` that its posted day covers, and starts a review.
+    pub(super) fn review_covered_records(&mut self, creditor: Side) {
+        if self.items.get_source(creditor) == Source::Books {
+            self.review_records(Queue::Questions(creditor), |_| true);
         }
+        self.items.get_account_mut(creditor).review_date = None;
+        self.review_records(Queue::Pending(creditor), |_| true);
+    }
+
+    /// Evaluates the account of `creditor` again, in an entry that posts no day.
+    pub fn review_account(&mut self, creditor: Side) {
+        self.review_own_debits(creditor);
+        self.update_invoices(creditor, |_| {});
+    }
+
+    /// Ends the debtor's own debits that have expired, and starts a review.
+    pub(super) fn review_own_debits(&mut self, creditor: Side) {
+        let account = self.items.get_account_mut(creditor);
+        account.review_date = None;
+        if account.pending_counts[creditor.get_opposite()] > 0 {
+            self.review_records(Queue::Pending(creditor), |origin| origin == CreditOrigin::OwnDebit);
+        }
+    }
+
+    fn review_records(&mut self, queue: Queue, is_selected: fn(CreditOrigin) -> bool) {
+        self.scan_rows(queue, |allocator, _, row| {
+            let record = row.into_pending_record().filter(|record| is_selected(record.credit.origin));
+            record.into_iter().for_each(|record| allocator.review_record(record));
+        });
     }
 
     /// Ends the debtor's own debits whose invoices are all closed, after a typed payment has recorded their money.

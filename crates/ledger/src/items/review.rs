@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use super::{Allocator, Item, ItemEvent, Position, Queue, Row};
+use super::{Allocator, HoldId, Item, ItemEvent, Position, Queue, Row};
 use crate::{Amount, Date, Exclusion, HoldReason, Side, Source};
 
 /// The most days between an announcement and the day on which the source has its money.
 const MAX_TRANSFER_DAYS: i32 = 5;
 
 impl Allocator<'_> {
-    /// Changes the source of the account of `creditor`. [`Self::review_account`] must follow.
+    /// Changes the source of the account of `creditor`. Its invoices must then be evaluated.
     pub fn change_source(&mut self, creditor: Side, source: Source) {
         let (last_credit_date, debtor) = (self.items.last_credit_dates[creditor], creditor.get_opposite());
         let account = self.items.get_account_mut(creditor);
@@ -22,7 +22,7 @@ impl Allocator<'_> {
         if source == Source::Books {
             account.posted_through = statement_day;
         } else if old_source == Source::Books {
-            self.update_invoices(creditor, Vec::new(), |_, invoice| {
+            self.update_invoices(creditor, |invoice| {
                 let is_covered = Some(invoice.issue_date) <= statement_day;
                 invoice.change_limits(|limits| {
                     let is_late = !std::mem::take(&mut limits.is_stated) && is_covered;
@@ -40,26 +40,20 @@ impl Allocator<'_> {
         }
     }
 
-    /// Makes `day` the posted day of the account of `creditor`, unless that is later. [`Self::review_account`] must
-    /// follow, after the pending credits have been reviewed here.
-    pub fn advance_posted_day(&mut self, creditor: Side, day: Date) {
+    /// Makes `day` the posted day of the account of `creditor`, unless that is later, and evaluates the account.
+    pub fn post_day(&mut self, creditor: Side, day: Date) {
+        self.advance_posted_day(creditor, day);
+        self.update_invoices(creditor, |_| {});
+    }
+
+    /// Does the same, but leaves the evaluation of the invoices to the caller.
+    pub(super) fn advance_posted_day(&mut self, creditor: Side, day: Date) {
         let account = self.items.get_account_mut(creditor);
         if Some(day) > account.posted_through {
             (account.posted_through, account.withdrawn_credit) = (Some(day), Amount::ZERO);
         }
-        self.review_pending_credits(creditor);
+        self.review_covered_records(creditor);
         self.convert_derived_holds(creditor);
-    }
-
-    /// Starts a review of the account of `creditor`, and ends the pending credits that its source covers.
-    pub fn review_pending_credits(&mut self, creditor: Side) {
-        self.items.get_account_mut(creditor).review_date = None;
-        self.review_records(creditor);
-    }
-
-    /// Evaluates all invoices of `creditor` again.
-    pub fn review_account(&mut self, creditor: Side) {
-        self.update_invoices(creditor, Vec::new(), |_, _| {});
     }
 
     /// Returns the open invoices of `creditor`, and the closed ones that still lower its clearable amount.
@@ -69,30 +63,19 @@ impl Allocator<'_> {
         rows.filter_map(|(_, row)| row.into_item()).filter(|item| !item.id.is_credit()).collect()
     }
 
-    /// Applies `change` to the invoices of [`Self::read_invoices`] and to the `closed` ones, and evaluates them.
-    pub(super) fn update_invoices(
-        &mut self,
-        creditor: Side,
-        closed: Vec<Item>,
-        change: impl FnMut(&mut Self, &mut Item),
-    ) {
-        let mut invoices = self.read_invoices(creditor);
-        invoices.extend(closed);
+    /// Applies `change` to the invoices of [`Self::read_invoices`], and evaluates them.
+    pub(super) fn update_invoices(&mut self, creditor: Side, change: impl FnMut(&mut Item)) {
+        let invoices = self.read_invoices(creditor);
         self.rewrite_invoices(creditor, invoices, change);
     }
 
     /// Applies `change` to `invoices` of `creditor`, and evaluates them. Only the rows that differ are written.
-    pub(super) fn rewrite_invoices(
-        &mut self,
-        creditor: Side,
-        invoices: Vec<Item>,
-        mut change: impl FnMut(&mut Self, &mut Item),
-    ) {
+    pub(super) fn rewrite_invoices(&mut self, creditor: Side, invoices: Vec<Item>, mut change: impl FnMut(&mut Item)) {
         let (covered_sequence, today) = (self.find_last_covered_announcement(creditor), self.booked_at.get_date());
         let mut rows = BTreeMap::new();
         for old in invoices {
             let mut invoice = old.clone();
-            change(self, &mut invoice);
+            change(&mut invoice);
             self.lower_covered_announcements(&mut invoice, covered_sequence);
             self.items.get_account_mut(creditor).evaluate_invoice(&mut invoice, today);
             if invoice == old {
@@ -126,8 +109,8 @@ impl Allocator<'_> {
     /// Lowers the announcements up to `covered_sequence` by what the source has taken off `invoice`. The rest stays
     /// until the debtor releases it, because the creditor controls the posted day.
     fn lower_covered_announcements(&mut self, invoice: &mut Item, covered_sequence: u64) {
-        let is_announcement = |hold: super::HoldId| hold.reason == HoldReason::Payment;
-        let is_covered = |hold: super::HoldId| is_announcement(hold) && hold.sequence <= covered_sequence;
+        let is_announcement = |hold: HoldId| hold.reason == HoldReason::Payment;
+        let is_covered = |hold: HoldId| is_announcement(hold) && hold.sequence <= covered_sequence;
         let (covered_amount, decrease) = (invoice.sum_shares(is_covered), invoice.get_limits().unmatched_decrease);
         let amount = decrease.max(covered_amount - invoice.remainder).min(covered_amount);
         self.reduce_shares(invoice, amount, is_covered);

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Cause, ItemLimits, PendingRecord, SetOffPart, StatedRow};
 use crate::{
-    Amount, Date, Digest, Document, DocumentBody, DocumentKind, HoldReason, InvoiceFields, ItemList, SetOffTerms, Side,
-    Time,
+    Amount, Date, Digest, Document, DocumentBody, DocumentKind, Exclusion, HoldReason, InvoiceFields, ItemList,
+    SetOffTerms, Side, Time,
 };
 
 const MICROSECONDS_PER_MINUTE: i64 = 60_000_000;
@@ -47,6 +47,8 @@ pub enum Queue {
     Named(Side),
     /// The rows of the creditor's or the debtor's last statement, by the hash of their numbers.
     Stated(Side, ItemList),
+    /// The numbers that earlier releases have not imported, by year and hash.
+    Verdicts(Side),
 }
 
 impl Queue {
@@ -77,6 +79,7 @@ impl Queue {
             Self::Named(creditor) => (12, creditor),
             Self::Stated(creditor, ItemList::Receivables) => (13, creditor),
             Self::Stated(creditor, ItemList::Payables) => (14, creditor),
+            Self::Verdicts(creditor) => (15, creditor),
         };
         kind * 2 + creditor as u8
     }
@@ -131,6 +134,8 @@ pub enum Row {
     Named(Amount, Option<ItemId>),
     /// A row of a statement.
     Stated(StatedRow),
+    /// Why an earlier release has not imported an invoice.
+    Verdict(Exclusion),
 }
 
 impl Row {

@@ -71,6 +71,10 @@ impl Allocator<'_> {
         }
         if credit.remainder > Amount::ZERO {
             parts[creditor].push(SetOffPart { invoice: None, amount: credit.remainder, paid_twice: Amount::ZERO });
+            // The debt that backed this part has been paid or credited since its lift, unless it is held.
+            let held_amount = self.items.held[creditor].get_amount();
+            self.items.paid_set_off_amounts[creditor] += (credit.remainder - held_amount).max(Amount::ZERO);
+            self.items.set_off_amounts[creditor] += credit.remainder;
             let account = self.items.accounts[creditor].as_mut();
             if let Some(account) = account.filter(|account| account.statements[credit.creditor].is_some()) {
                 account.payables_credit += credit.remainder;
@@ -161,7 +165,7 @@ impl Allocator<'_> {
                 }
             }
             if total > Amount::ZERO {
-                self.items.get_account_mut(creditor).paid_set_off_amount += total;
+                self.items.paid_set_off_amounts[creditor] += total;
                 self.items.changes.write_row((Queue::SetOffs(creditor), position), Some(Row::SetOffs(parts)));
             }
         }

@@ -51,7 +51,7 @@ impl Allocator<'_> {
         account.update_early_share();
         let closed = self.list_reopened_invoices(creditor, &statement, &invoices);
         invoices.extend(closed);
-        self.rewrite_invoices(creditor, invoices, |_, invoice| {
+        self.rewrite_invoices(creditor, invoices, |invoice| {
             let Some(open) = statement.get_open_amount(invoice, &header) else { return };
             let old_amount = std::mem::replace(&mut invoice.remainder, open);
             invoice.count_decrease((old_amount - open).max(Amount::ZERO));
@@ -77,8 +77,8 @@ impl Allocator<'_> {
         let statement = self.read_net_statement(creditor, &header);
         let account = self.items.get_account_mut(creditor);
         (account.statements[creditor.get_opposite()], account.payables_credit) = (Some(header), statement.credit);
-        self.review_pending_credits(creditor);
-        self.update_invoices(creditor, Vec::new(), |_, invoice| {
+        self.review_own_debits(creditor);
+        self.update_invoices(creditor, |invoice| {
             let payable = statement.get_open_amount(invoice, &header);
             invoice.change_limits(|limits| limits.payable = payable);
         });

@@ -23,10 +23,9 @@ impl DocumentRules<'_> {
         let mut allocator = self.get_allocator();
         allocator.change_source(creditor, source);
         match posted_through.filter(|_| source != Source::Books) {
-            Some(day) => allocator.advance_posted_day(creditor, day),
-            None => allocator.review_pending_credits(creditor),
+            Some(day) => allocator.post_day(creditor, day),
+            None => allocator.review_account(creditor),
         }
-        allocator.review_account(creditor);
         Ok(())
     }
 
@@ -42,9 +41,7 @@ impl DocumentRules<'_> {
             }
             _ if Some(day) < old_day => return Ok(()),
             _ => {
-                let mut allocator = self.get_allocator();
-                allocator.advance_posted_day(creditor, day);
-                allocator.review_account(creditor);
+                self.get_allocator().post_day(creditor, day);
                 return Ok(());
             }
         };

@@ -94,11 +94,12 @@ impl DocumentRules<'_> {
             }
             self.get_allocator().change_terms(terms);
         }
+        let (issuer, number) = (self.issuer, &self.document.number);
+        self.get_allocator().add_old_verdicts(issuer, number);
         let (creditor, has_payment_run) = (self.issuer.get_opposite(), party.has_payment_run);
         if std::mem::replace(&mut self.state.parties[self.issuer], party).has_payment_run != has_payment_run {
             let mut allocator = self.get_allocator();
             allocator.items.get_account_mut(creditor).has_payment_run = has_payment_run;
-            allocator.review_pending_credits(creditor);
             allocator.review_account(creditor);
         }
         Ok(())
@@ -137,7 +138,11 @@ impl DocumentRules<'_> {
             self.add_version_1_hold(debtor, saved.amount);
         }
         invoice.is_unapproved = is_unapproved;
+        let document = self.document;
         let mut allocator = self.get_allocator();
+        if let DocumentBody::ImportedInvoice { is_listed, .. } = document.body {
+            allocator.apply_old_verdict(&mut invoice, number, is_listed);
+        }
         question.iter().for_each(|question| allocator.end_record(question));
         allocator.add_invoice(invoice, number);
         Ok(is_unapproved)

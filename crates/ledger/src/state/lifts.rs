@@ -138,8 +138,9 @@ impl TrustlineState {
 
     /// Returns the capacity, and the provisional amount of `upstream` that a cancel takes back first.
     fn compute_capacity(&self, upstream: Side, now: Time) -> (LiftCapacity, Amount) {
-        if !self.get_set_off_terms().is_enabled {
-            return Default::default();
+        if !self.get_set_off_terms().is_enabled || self.has_version_1_rules() {
+            let cancel = self.get_version_6_liftable_amount(upstream.get_opposite());
+            return (LiftCapacity { cancel, restore: Amount::ZERO }, Amount::ZERO);
         }
         let (downstream, reserved, today) = (upstream.get_opposite(), self.sum_reservations(upstream), now.get_date());
         let [own_clearable, other_clearable] = [downstream, upstream].map(|side| self.items.sum_clearable(side, today));

@@ -1,5 +1,7 @@
 //! What users read of the two accounts.
 
+use std::collections::BTreeMap;
+
 use super::TrustlineState;
 use super::documents::{find_hold, find_invoice};
 use crate::history::Unobserved;
@@ -45,9 +47,9 @@ pub struct AccountSummary {
     pub over_limit: Amount,
     /// Statements show so many early payments that no invoice has a clearing window.
     pub pays_early: bool,
-    /// What final set-offs have paid of its invoices.
+    /// The sum of its final set-offs.
     pub set_off_amount: Amount,
-    /// The part of `set_off_amount` that is known to have fallen on invoices which other money had paid.
+    /// The part of `set_off_amount` that is known to have found its debt paid by other money.
     pub paid_set_off_amount: Amount,
 }
 
@@ -126,7 +128,7 @@ impl TrustlineState {
             over_limit: self.get_over_limit_amount(creditor.get_opposite()).max(Amount::ZERO),
             pays_early: account.pays_early,
             set_off_amount: items.set_off_amounts[creditor],
-            paid_set_off_amount: account.paid_set_off_amount,
+            paid_set_off_amount: items.paid_set_off_amounts[creditor],
         }
     }
 
@@ -167,7 +169,7 @@ impl TrustlineState {
         creditor: Side,
         through_sequence: u64,
         read_stored: RowReader<'_>,
-    ) -> std::collections::BTreeMap<u64, [Amount; 2]> {
+    ) -> BTreeMap<u64, [Amount; 2]> {
         self.items.sum_set_offs(creditor, through_sequence, read_stored)
     }
 

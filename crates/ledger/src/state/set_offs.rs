@@ -70,7 +70,6 @@ impl TrustlineState {
                 .and_then(|account| account.review_date)
                 .is_some_and(|date| date <= today)
             {
-                allocator.review_pending_credits(creditor);
                 allocator.review_account(creditor);
             }
         }

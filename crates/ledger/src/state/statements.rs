@@ -16,7 +16,7 @@ impl TrustlineState {
     /// issuer's previous one, so no other statement of that list may precede it in the log after this state.
     pub fn compress_statement(&self, issuer: Side, document: &Document, history: &dyn History) -> Document {
         let DocumentBody::Statement(part) = &document.body else { return document.clone() };
-        let mut stored = self.read_stated_rows(issuer, part, history);
+        let mut stored = self.read_stated_rows(issuer, part, MAX_PART_ROWS, history);
         if part.omitted.is_some() || stored.is_empty() || stored.len() > MAX_PART_ROWS {
             return document.clone();
         }
@@ -31,8 +31,15 @@ impl TrustlineState {
         Document { number: document.number.clone(), body }
     }
 
-    /// Returns the rows of the previous statement of `issuer` in the range of `part`.
-    fn read_stated_rows(&self, issuer: Side, part: &Statement, history: &dyn History) -> BTreeMap<Position, StatedRow> {
+    /// Returns the rows of the previous statement of `issuer` in the range of `part`. It stops once they are more
+    /// than `max_count`.
+    fn read_stated_rows(
+        &self,
+        issuer: Side,
+        part: &Statement,
+        max_count: usize,
+        history: &dyn History,
+    ) -> BTreeMap<Position, StatedRow> {
         let (queue, read_stored) =
             (get_queue(issuer, part), |queue, from, limit| history.read_rows(queue, from, limit));
         let (mut rows, mut from, mut limit) = (BTreeMap::new(), part.get_first_position(), MAX_PART_ROWS / 4);
@@ -44,7 +51,7 @@ impl TrustlineState {
                     from = position.get_next();
                 }
             }
-            if rows.len() < old_count + limit {
+            if rows.len() < old_count + limit || rows.len() > max_count {
                 return rows;
             }
             limit = rows.len();
@@ -57,8 +64,10 @@ impl DocumentRules<'_> {
         let (issuer, header) = (self.issuer, part.header);
         let creditor = header.list.get_creditor(issuer);
         let mut progress = self.check_header(creditor, part)?;
-        let stored = self.state.read_stated_rows(issuer, part, self.history);
-        let rows = expand_rows(part, &stored)?;
+        // A range may have many old rows, which are read only for a valid part.
+        let base =
+            part.omitted.as_ref().map(|_| self.state.read_stated_rows(issuer, part, MAX_PART_ROWS, self.history));
+        let rows = expand_rows(part, base.as_ref())?;
         progress.next_index += 1;
         progress.row_count += rows.len() as u32;
         progress.total += rows.values().map(|row| row.open).sum();
@@ -66,20 +75,11 @@ impl DocumentRules<'_> {
         if progress.row_count as usize > MAX_STATEMENT_ROWS || (part.is_last_part() && !is_complete) {
             return Err(Rejection::Invalid("the rows do not add up to row_count and total".into()));
         }
-        let queue = get_queue(issuer, part);
-        let omitted = stored.keys().filter(|position| !rows.contains_key(position));
-        let mut changes: BTreeMap<_, _> = omitted.map(|&position| ((queue, position), None)).collect();
-        for (position, row) in rows {
-            let old = stored.get(&position);
-            let old_invoice = old.filter(|old| old.row.invoice == row.invoice).and_then(|old| old.invoice);
-            let invoice = old_invoice.or_else(|| Some(find_invoice(self.history, creditor, &row.invoice).ok()?.0));
-            if old.is_none_or(|old| (&old.row, old.invoice) != (row, invoice)) {
-                changes.insert((queue, position), Some(Row::Stated(StatedRow { row: row.clone(), invoice })));
-            }
+        match &base {
+            Some(stored) => self.store_rows(part, &rows, stored),
+            None => self.store_rows(part, &rows, &self.state.read_stated_rows(issuer, part, usize::MAX, self.history)),
         }
         let mut allocator = self.get_allocator();
-        allocator.count_scanned_rows(stored.len());
-        allocator.items.changes.write_rows(changes);
         allocator.items.get_account_mut(creditor).incomplete_statements[issuer] =
             (!part.is_last_part()).then_some(progress);
         match header.list {
@@ -91,6 +91,29 @@ impl DocumentRules<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Replaces the `stored` rows in the range of `part` by `rows`, and looks up the invoices of the new ones.
+    fn store_rows(
+        &mut self,
+        part: &Statement,
+        rows: &BTreeMap<Position, &StatementRow>,
+        stored: &BTreeMap<Position, StatedRow>,
+    ) {
+        let (queue, creditor) = (get_queue(self.issuer, part), part.header.list.get_creditor(self.issuer));
+        let omitted = stored.keys().filter(|position| !rows.contains_key(position));
+        let mut changes: BTreeMap<_, _> = omitted.map(|&position| ((queue, position), None)).collect();
+        for (&position, &row) in rows {
+            let old = stored.get(&position);
+            let old_invoice = old.filter(|old| old.row.invoice == row.invoice).and_then(|old| old.invoice);
+            let invoice = old_invoice.or_else(|| Some(find_invoice(self.history, creditor, &row.invoice).ok()?.0));
+            if old.is_none_or(|old| (&old.row, old.invoice) != (row, invoice)) {
+                changes.insert((queue, position), Some(Row::Stated(StatedRow { row: row.clone(), invoice })));
+            }
+        }
+        let mut allocator = self.get_allocator();
+        allocator.count_scanned_rows(stored.len());
+        allocator.items.changes.write_rows(changes);
     }
 
     /// Returns what the log has of the statement before `part`.
@@ -119,13 +142,16 @@ fn get_queue(issuer: Side, part: &Statement) -> Queue {
     Queue::Stated(part.header.list.get_creditor(issuer), part.header.list)
 }
 
-/// Returns all rows that `part` covers, given the `stored` ones of its range.
+/// Returns all rows that `part` covers, given the `base` of a difference: the stored rows of its range.
 fn expand_rows<'a>(
     part: &'a Statement,
-    stored: &'a BTreeMap<Position, StatedRow>,
+    base: Option<&'a BTreeMap<Position, StatedRow>>,
 ) -> Result<BTreeMap<Position, &'a StatementRow>, Rejection> {
     let mut rows = BTreeMap::new();
-    if let Some(OmittedRows(omitted)) = part.omitted.as_ref().filter(|_| stored.len() <= MAX_PART_ROWS) {
+    if let Some((OmittedRows(omitted), stored)) = part.omitted.as_ref().zip(base) {
+        if stored.len() > MAX_PART_ROWS {
+            return Err(Rejection::Invalid(format!("the base of a difference has over {MAX_PART_ROWS} rows")));
+        }
         let kept = (0..).zip(stored).filter(|(index, _)| omitted.binary_search(index).is_err());
         rows.extend(kept.map(|(_, (&position, old))| (position, &old.row)));
     }

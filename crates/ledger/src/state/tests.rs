@@ -1,7 +1,11 @@
 //! The rules for entries. The seller is the creditor.
 
 mod holds;
+mod pending_credits;
+mod properties;
+mod provisional;
 mod set_off_terms;
+mod statements;
 mod upgrade;
 mod version_4;
 
@@ -30,6 +34,13 @@ fn build_terms(limit: i64, daily_approval_limit: i64) -> Terms {
 fn build_open(currency: &str) -> DocumentBody {
     let profile = Profile { name: "Firm".into(), currency: currency.into(), ..Profile::default() };
     DocumentBody::build_opening(profile, build_terms(100, 1000))
+}
+
+fn build_origin(author: Side, state: &TrustlineState) -> Origin {
+    match author {
+        Side::Sequencer => Origin::Sequencer,
+        Side::Follower => Origin::Follower { nonce: state.follower_nonce + 1, authenticator: Authenticator([0; 16]) },
+    }
 }
 
 fn list_numbers(numbers: &[&str]) -> Vec<String> {
@@ -64,12 +75,7 @@ impl Log {
 
     /// Applies an operation, and checks that a rejection leaves the state unchanged.
     fn append_entry(&mut self, author: Side, operation: Operation) -> Result<Applied, Rejection> {
-        let origin = match author {
-            Side::Sequencer => Origin::Sequencer,
-            Side::Follower => {
-                Origin::Follower { nonce: self.replay.state.follower_nonce + 1, authenticator: Authenticator([0; 16]) }
-            }
-        };
+        let origin = build_origin(author, &self.replay.state);
         let before = self.replay.state.clone();
         let result = self.replay.apply(&Entry { booked_at: self.now, origin, rules: self.rules, operation });
         assert_eq!(result.is_err(), self.replay.state == before);
@@ -104,6 +110,117 @@ impl Log {
             Settle { lift_id: SECRET.get_lift_id(), outcome, follower_verdict, consent: Authenticator([0; 16]) };
         self.append_entry(SELLER, Operation::Settle(settle))
     }
+}
+
+/// The helpers for ledger version 7. Each document gets a new number unless it is given one.
+impl Log {
+    /// Returns a log on day 100, with limits of 1,000 and no daily approval limit.
+    fn new_version_7() -> Self {
+        let mut log = Self { rules: EntryRules::Version7, ..Self::new() };
+        log.set_day(100);
+        Side::ALL.into_iter().for_each(|side| log.issue_valid(side, DocumentBody::Limit(build_terms(1000, 100_000))));
+        log
+    }
+
+    /// Moves the clock to noon of `day`.
+    fn set_day(&mut self, day: i32) {
+        self.now = Date(day).get_start().shift(DAY / 2);
+    }
+
+    fn issue_body(&mut self, issuer: Side, body: DocumentBody) -> Result<Applied, Rejection> {
+        self.issue_document(issuer, &format!("#{}", self.replay.state.head.entry_count), body)
+    }
+
+    #[track_caller]
+    fn issue_valid(&mut self, issuer: Side, body: DocumentBody) {
+        self.issue_body(issuer, body).unwrap();
+    }
+
+    /// Imports an invoice of the seller that is due 60 days after `day`.
+    fn import_invoice(&mut self, number: &str, amount: i64, day: i32, is_listed: bool) -> Result<Applied, Rejection> {
+        let (amount, issue_date, due_date) = (Amount(amount), Date(day), Some(Date(day + 60)));
+        let body =
+            DocumentBody::ImportedInvoice { amount, issue_date, due_date, is_listed, open: None, exclusion: None };
+        self.issue_document(SELLER, number, body)
+    }
+
+    /// Issues all parts of a statement of the seller's account, as differences.
+    fn issue_statement(&mut self, header: StatementHeader, rows: &[(&str, i64)]) -> Result<(), Rejection> {
+        let issuer = header.list.get_creditor(SELLER);
+        let rows = rows.iter().map(|&(invoice, open)| StatementRow { invoice: invoice.into(), open: Amount(open) });
+        for part in Statement::build_documents(&self.replay.state.head.entry_count.to_string(), header, rows.collect())?
+        {
+            let (state, history) = self.replay.split();
+            let document = state.compress_statement(issuer, &part, history);
+            self.append_entry(issuer, Operation::Document(document))?;
+        }
+        Ok(())
+    }
+
+    fn reserve_lift(
+        &mut self,
+        upstream: Side,
+        id: u8,
+        direction: Direction,
+        amount: i64,
+    ) -> Result<Applied, Rejection> {
+        let reserve = Reserve { direction, ..Reserve::new(Secret([id; 32]).get_lift_id(), Amount(amount), 0, 3) };
+        self.append_entry(upstream, Operation::Reserve(reserve))
+    }
+
+    fn settle_lift(&mut self, id: u8, is_committed: bool) -> Applied {
+        self.append_entry(SELLER, build_settle(id, is_committed)).unwrap()
+    }
+
+    /// Commits a lift of the buyer's debt.
+    #[track_caller]
+    fn commit_lift(&mut self, amount: i64) {
+        self.reserve_lift(SELLER, 0, Direction::Cancel, amount).unwrap();
+        self.settle_lift(0, true);
+    }
+
+    fn append_set_off(&mut self) -> Result<Applied, Rejection> {
+        self.append_entry(BUYER, Operation::SetOff { through_sequence: self.replay.state.head.entry_count })
+    }
+
+    /// Returns the buyer's debt, and the part that a lift may cancel now.
+    fn get_debt(&self) -> [i64; 2] {
+        let state = &self.replay.state;
+        [state.get_debt(BUYER).0, state.get_lift_capacity(SELLER, self.now).cancel.0]
+    }
+
+    fn list_causes(&self) -> Vec<(Cause, i64)> {
+        let causes = self.replay.state.explain_debt(BUYER, self.now).causes;
+        causes.into_iter().map(|(cause, amount)| (cause, amount.0)).collect()
+    }
+
+    fn list_remainders<const N: usize>(&mut self, numbers: [&str; N]) -> [i64; N] {
+        let (state, history) = self.replay.split();
+        numbers.map(|number| state.find_invoice(SELLER, number, history).map_or(0, |item| item.remainder.0))
+    }
+}
+
+fn build_settle(id: u8, is_committed: bool) -> Operation {
+    let (secret, follower_verdict, consent) = (Secret([id; 32]), Verdict::Abort, Authenticator([0; 16]));
+    let outcome = if is_committed { Outcome::Committed(secret) } else { Outcome::Aborted };
+    Operation::Settle(Settle { lift_id: secret.get_lift_id(), outcome, follower_verdict, consent })
+}
+
+/// Returns the header of a list of receivables through `day`, without set-offs and credit.
+fn build_header(day: i32) -> StatementHeader {
+    let (list, posted_through) = (ItemList::Receivables, Date(day));
+    StatementHeader { list, posted_through, set_offs_through: 0, credit: Amount::ZERO, next_payment_run: None }
+}
+
+/// Returns a log with the source `books`, and the clearable invoices A of 400 and B of 500 from day 80.
+fn create_books_log() -> Log {
+    let mut log = Log::new_version_7();
+    log.import_invoice("A", 400, 80, true).unwrap();
+    log.import_invoice("B", 500, 80, true).unwrap();
+    log.issue_statement(build_header(95), &[("A", 400), ("B", 500)]).unwrap();
+    // These tests lower large shares early, which would close the clearing windows.
+    log.issue_valid(BUYER, DocumentBody::Amend(vec![Setting::PaymentRun(true)]));
+    log
 }
 
 #[test]
