@@ -34,9 +34,11 @@ impl Replica {
     /// Returns the effect that tells loop detection of `entry`, which was just applied to the latest state.
     pub(super) fn build_debts_effect(&self, entry: &Entry, applied: Applied) -> LedgerEffect {
         let stage = match &entry.operation {
+            // An unlocked reservation has returned its amount, so its settlement is a plain change of the debts.
+            Operation::Settle(_) if applied.reservation.is_some_and(|reservation| reservation.is_unlocked) => None,
             Operation::Settle(settle) if settle.outcome == Outcome::Aborted => Some(ReservationStage::Aborted),
             Operation::Settle(_) => Some(ReservationStage::Committed),
-            Operation::Unlock(_) => None,
+            Operation::Unlock(_) => Some(ReservationStage::Aborted),
             _ => Some(ReservationStage::Reserved),
         };
         LedgerEffect::Debts(self.connection, self.get_debts(), applied.reservation.zip(stage))
