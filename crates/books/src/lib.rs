@@ -3,6 +3,7 @@
 pub mod calendar;
 pub mod import;
 pub mod numbers;
+pub mod payments;
 pub mod report;
 pub mod table;
 

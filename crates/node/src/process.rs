@@ -205,6 +205,7 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     tokio::spawn(announce_profile(handle.clone(), config.get_profile(), must_catch_up));
     tracing::info!(name = config.name, %public_key, api_url = config.get_api_url(), "the node is running");
     let state = AppState::new(handle.clone(), config, data_directory, identity, endpoint.clone(), recovery_end);
+    state.service.convert_transfers().await;
     tokio::spawn(endpoint.clone().resume_invitations(withdrawn_trustlines));
     tokio::spawn(endpoint.clone().dial_own_addresses());
     tokio::spawn(peer::run_dialer(dial_requests, endpoint.clone()));

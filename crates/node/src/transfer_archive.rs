@@ -1,8 +1,17 @@
 //! `transfers.sqlite` of the releases up to 0.4.0, which had the bank rows and the owner's decisions about them.
+//!
+//! Only a restore still writes to it. The `state` of a transfer is 0 if it is open, 1 if its document is issued, 2 if that
+//! is saved, 3 if it is dismissed, and 4 if it concerns no trustline.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use rusqlite::{Connection, ErrorCode};
+use jiff::ToSpan;
+use jiff::civil::Date;
+use rusqlite::{Connection, ErrorCode, OptionalExtension};
+use sinbrook_books::payments::ArchivedTransfer;
+use sinbrook_protocol::TrustlineId;
+use sinbrook_sqlite::sql::query_rows;
 
 use crate::files::{FileError, attach_path, create_private_file};
 
@@ -41,6 +50,54 @@ type Result<T> = std::result::Result<T, TransferStoreError>;
 
 fn has_file(data_directory: &Path) -> bool {
     data_directory.join(TRANSFERS_FILE_NAME).exists()
+}
+
+/// Returns a connection to the archive in `data_directory`, unless that has no transfers.
+fn open_archive(data_directory: &Path) -> Result<Option<Connection>> {
+    if !has_file(data_directory) {
+        return Ok(None);
+    }
+    let connection = Connection::open(data_directory.join(TRANSFERS_FILE_NAME))?;
+    match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
+        version if version > FORMAT_VERSION => Err(TransferStoreError::NewerFormat(version)),
+        _ => Ok(connection.table_exists(None, TABLE_NAMES[0])?.then_some(connection)),
+    }
+}
+
+/// Returns the transfers that were open, or whose document was not known to be saved.
+pub fn read_unfinished_transfers(data_directory: &Path) -> Result<Vec<ArchivedTransfer>> {
+    let Some(connection) = open_archive(data_directory)? else { return Ok(Vec::new()) };
+    let mut statement = connection.prepare("SELECT record FROM transfers WHERE state < 2 ORDER BY value_date, id")?;
+    statement.query_and_then([], |row| Ok(serde_json::from_str(&row.get::<_, String>(0)?)?))?.collect()
+}
+
+/// Returns the keys of the rows that concerned a trustline, from about `first_date` on, and the last booking day of such
+/// a row on each trustline.
+pub fn read_known_rows(
+    data_directory: &Path,
+    first_date: Option<Date>,
+) -> Result<(BTreeSet<String>, BTreeMap<TrustlineId, Date>)> {
+    let (Some(connection), Some(first_date)) = (open_archive(data_directory)?, first_date) else {
+        return Ok(Default::default());
+    };
+    // A transfer has the value date of its first row, and an earlier release has merged rows of other dates into it.
+    let first_date = [first_date.saturating_sub(60.days()).to_string()];
+    let sql = "SELECT key FROM transfers JOIN transfer_rows USING (id) WHERE state < 4 AND value_date >= ?";
+    let keys = query_rows(&connection, sql, first_date.clone(), |row| row.get(0))?;
+    let sql = "SELECT trustline, max(ifnull(record ->> '$.rows[0].transaction.booking_date', value_date))
+               FROM transfers WHERE state < 4 AND value_date >= ? GROUP BY trustline";
+    let days =
+        query_rows(&connection, sql, first_date, |row| Ok((TrustlineId(row.get(0)?), row.get::<_, String>(1)?)))?;
+    let days = days.into_iter().filter_map(|(trustline, day)| Some((trustline, day.parse().ok()?)));
+    Ok((keys.into_iter().collect(), days.collect()))
+}
+
+/// Returns why each of the transfers `ids` was open, if the archive has it.
+pub fn read_messages<'a>(data_directory: &Path, ids: impl Iterator<Item = &'a str>) -> Result<Vec<Option<String>>> {
+    let Some(connection) = open_archive(data_directory)? else { return Ok(Vec::new()) };
+    let mut statement =
+        connection.prepare("SELECT record ->> '$.message' FROM transfers WHERE id = ? AND state = 0")?;
+    ids.map(|id| Ok(statement.query_row([id], |row| row.get(0)).optional()?)).collect()
 }
 
 fn attach_backup(connection: Connection, backup_path: &Path) -> Result<Connection> {

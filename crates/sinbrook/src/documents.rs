@@ -1,6 +1,6 @@
 //! The commands that issue documents, and those that list unsaved ones.
 
-use anyhow::{anyhow, bail, ensure};
+use anyhow::{anyhow, bail};
 use clap::{Args, Subcommand};
 use jiff::civil::Date;
 use serde::Serialize;
@@ -33,7 +33,7 @@ pub enum Command {
         /// The invoice that it corrects
         #[arg(long, value_name = "NUMBER")]
         invoice: Option<String>,
-        /// Issue it although an import may have deducted it from that invoice
+        /// Issue it although the node has asked about it
         #[arg(long)]
         yes: bool,
         #[command(flatten)]
@@ -54,28 +54,16 @@ pub enum Command {
         /// The id in `sinbrook transfers` of the transfer that it records, which gives the defaults
         #[arg(long, value_name = "ID")]
         transfer: Option<String>,
-        /// Record it although the node has asked about it
+        /// Record it although the node has asked about it. With the source bank, book it at once, as for cash
         #[arg(long)]
         yes: bool,
-        /// The payment that the node has named is the same money: only end the announcement
+        /// An earlier payment records this money: only end the announcement
         #[arg(long, conflicts_with = "yes")]
         duplicate: bool,
         #[command(flatten)]
         limit: RaiseLimit,
     },
-    /// List the bank transfers that need a decision
-    Transfers(ListArguments),
-    /// Resolve a bank transfer without a payment
-    ResolveTransfer {
-        /// Its id in `sinbrook transfers`
-        id: String,
-        /// It repeats what its message names; the credit was returned; or it changes no debt
-        #[arg(value_parser = ["duplicate", "returned", "dismiss"])]
-        resolution: String,
-        #[command(flatten)]
-        action: ActionArguments,
-    },
-    /// Approve a supplier's invoice that exceeded the daily approval limit
+    /// Approve a supplier's invoice that exceeded the daily approval limit, or an increase of it
     Approve(ReleaseArguments),
     /// Keep all or part of a supplier's invoices, or of this firm's own, out of set-offs
     Dispute {
@@ -85,7 +73,7 @@ pub enum Command {
         #[arg(long, value_parser = ["payable", "receivable"])]
         direction: Option<String>,
     },
-    /// End a dispute, or withdraw a payment announcement
+    /// End a dispute, or withdraw the announcement of a payment that was not sent
     Release(ReleaseArguments),
     /// List the documents that wait for their peer
     Outbox(ListArguments),
@@ -150,7 +138,7 @@ pub struct ReleaseArguments {
 pub struct RaiseLimit {
     /// If this firm would then owe more than its accepted limit, raise that limit
     #[arg(long)]
-    raise_limit: bool,
+    pub raise_limit: bool,
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
@@ -174,16 +162,6 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                 "decision": decision,
             });
             issue_document(&payment.peer, &payment, request, limit)
-        }
-        Command::Transfers(list) => {
-            let columns =
-                ["id", "value_date", "peer_name", "amount", "reference", "invoices", "resolutions", "message"];
-            list.print_list("/v1/transfers", &(), &columns)
-        }
-        Command::ResolveTransfer { id, resolution, action } => {
-            ensure!(id.bytes().all(|byte| byte.is_ascii_hexdigit()), "{id:?} is no id of `sinbrook transfers`");
-            let (path, request) = (format!("/v1/transfers/{id}/resolution"), json!({"resolution": resolution}));
-            action.print_receipt(action.connection.connect()?.post(&path, &request)?)
         }
         Command::Approve(release) => issue_document(&release.peer, &release, json!({"kind": "approval"}), keep_limit),
         Command::Dispute { hold, direction } => {
@@ -216,19 +194,20 @@ fn issue_document(
     for (name, value) in json!(arguments).as_object().into_iter().flatten() {
         request[name] = value.clone();
     }
-    match client.post(&format!("/v1/documents?raise_limit={}", limit.raise_limit), &request) {
-        Err(ClientError::Api { code, message, .. }) if code == ErrorCode::OverOwnLimit.get_name() => {
-            Err(anyhow!("{message}; repeat the command with --raise-limit to do that"))
+    let path = format!("/v1/documents?raise_limit={}", limit.raise_limit);
+    peer.action.print_receipt(client.post(&path, &request).map_err(add_advice)?)
+}
+
+/// Returns `error` with the option that answers it, if there is one.
+pub fn add_advice(error: ClientError) -> anyhow::Error {
+    match error {
+        ClientError::Api { code, message, .. } if code == ErrorCode::OverOwnLimit.get_name() => {
+            anyhow!("{message}; repeat the command with --raise-limit to do that")
         }
-        Err(ClientError::Api { code, message, .. })
-            if ["possible_duplicate", "needs_confirmation"].contains(&&*code) =>
-        {
-            let is_announced_twice = code == "possible_duplicate" && request["announcement"].is_string();
-            let alternative =
-                if is_announced_twice { ", or with --duplicate to only end the announcement" } else { "" };
-            Err(anyhow!("{message}; repeat the command with --yes to record it{alternative}"))
+        ClientError::Api { code, message, .. } if code == ErrorCode::NeedsConfirmation.get_name() => {
+            anyhow!("{message}; repeat the command with --yes to record it anyway")
         }
-        result => peer.action.print_receipt(result?),
+        error => error.into(),
     }
 }
 

@@ -31,7 +31,7 @@ pub struct FileArguments {
     files: Vec<PathBuf>,
     /// Show what would be posted. Without a node, only read the files
     #[arg(long)]
-    dry_run: bool,
+    pub(crate) dry_run: bool,
     /// Print one line of JSON for each file
     #[arg(long)]
     #[serde(skip)]
@@ -53,7 +53,7 @@ pub struct FileArguments {
     confirm_layout: bool,
     #[command(flatten)]
     #[serde(skip)]
-    connection: ConnectionArguments,
+    pub(crate) connection: ConnectionArguments,
 }
 
 /// The arguments of `sinbrook import`. The serialized fields are query parameters.

@@ -15,6 +15,7 @@ mod keys;
 mod listing;
 mod log_writer;
 mod page;
+mod payments;
 mod report;
 mod run;
 mod scenario;
@@ -66,6 +67,8 @@ enum Command {
     #[command(flatten)]
     Documents(documents::Command),
     #[command(flatten)]
+    Payments(payments::Command),
+    #[command(flatten)]
     Report(report::Command),
     #[command(flatten)]
     Backup(backup::Command),
@@ -95,6 +98,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Addresses(command) => addresses::run_command(command),
         Command::Control(command) => control::run_command(command),
         Command::Documents(command) => documents::run_command(command),
+        Command::Payments(command) => payments::run_command(command),
         Command::Keys(command) => keys::run_command(command),
         Command::Backup(command) => backup::run_command(command),
         Command::Report(command) => report::run_command(command),

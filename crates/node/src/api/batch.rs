@@ -3,7 +3,8 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use utoipa::ToSchema;
+use sinbrook_books::import::ImportError;
+use utoipa::{IntoParams, ToSchema};
 
 use super::extract::parse_json;
 use super::{ApiError, ErrorDetail};
@@ -52,5 +53,35 @@ impl<T> FromIterator<Result<T, ApiError>> for Batch<BatchResult<T>> {
             result.map_or_else(|error| BatchResult::Refused { error: error.detail }, BatchResult::Accepted)
         };
         Self { items: results.into_iter().map(convert).collect() }
+    }
+}
+
+/// Tells where each file of a body ends.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct FileSizesQuery {
+    /// The number of bytes of each file in the body, separated by commas.
+    pub file_sizes: String,
+}
+
+impl FileSizesQuery {
+    /// Returns the result of `parse` for each file of `bytes`. An error names the file.
+    pub fn parse_files<T>(
+        &self,
+        mut bytes: &[u8],
+        mut parse: impl FnMut(&[u8]) -> Result<T, ImportError>,
+    ) -> Result<Vec<T>, ApiError> {
+        let size_error =
+            ApiError::bad_request(format!("file_sizes is not a list of numbers that add up to {}", bytes.len()));
+        let mut files = Vec::new();
+        for (size, file_number) in self.file_sizes.split(',').zip(1..) {
+            let file_bytes = size.parse().ok().and_then(|size: usize| bytes.split_off(..size));
+            files.push(parse(file_bytes.ok_or_else(|| size_error.clone())?).map_err(|error| {
+                let mut error = ApiError::from(error);
+                error.detail.message.insert_str(0, &format!("file {file_number}: "));
+                error
+            })?);
+        }
+        if bytes.is_empty() { Ok(files) } else { Err(size_error) }
     }
 }

@@ -24,11 +24,11 @@ impl IntoResponse for Receipt {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct IssueQuery {
+pub(super) struct IssueQuery {
     /// Raises this firm's `accepted_limit` if a credit note or an overpayment makes it owe more than that. For a
     /// queued document, that happens when it is sent.
     #[serde(default)]
-    raise_limit: bool,
+    pub raise_limit: bool,
 }
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
@@ -39,7 +39,7 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 #[utoipa::path(post, path = "/v1/documents", tag = "documents", params(IssueQuery), request_body = DocumentRequest,
     responses(
     (status = "2XX", description = "As for an invoice", body = Receipt),
-    (status = 409, description = "`conflict`, or for a credit `possible_duplicate` or `needs_confirmation`",
+    (status = 409, description = "`conflict`, or for a credit `needs_confirmation`",
         body = super::ErrorBody),
     (status = 422, description = "`over_limit`, `over_own_limit` if `raise_limit` alone would help, or invalid",
         body = super::ErrorBody)))]

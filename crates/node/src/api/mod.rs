@@ -31,6 +31,7 @@ mod splits;
 pub mod status;
 pub mod terms;
 pub mod totals;
+mod transfers;
 pub mod trustlines;
 pub mod web;
 mod write_offs;
@@ -167,6 +168,7 @@ const PROTECTED_MODULES: &[BuildRouter] = &[
     splits::build_router,
     status::build_router,
     terms::build_router,
+    transfers::build_router,
     trustlines::build_router,
     write_offs::build_router,
 ];

@@ -26,7 +26,7 @@ use crate::withdrawals::save_withdrawal;
 /// The refusals that one turn of the engine filters.
 const REFUSAL_CHUNK_SIZE: usize = 1024;
 
-/// A kind of `POST /v1/documents`, or a change of this firm's side.
+/// A kind of `POST /v1/documents`, a part of an import, or a change of this firm's side.
 #[derive(Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum UnsavedKind {
@@ -40,6 +40,14 @@ enum UnsavedKind {
     Release,
     Approval,
     Close,
+    Source,
+    Statement,
+    PostedThrough,
+    PendingCredit,
+    Dismissal,
+    Cap,
+    Exclusion,
+    Finalization,
 }
 
 /// A document of this firm that is not in its trustline's log.
@@ -65,22 +73,29 @@ struct UnsavedDocument {
 
 impl UnsavedDocument {
     fn new(id: impl ToString, trustline: &TrustlineView<'_>, contacts: &Contacts, document: &Document) -> Self {
-        let (payable, receivable) = (Some(Direction::Payable), Some(Direction::Receivable));
-        let (kind, direction) = match (document.get_kind(), &document.body) {
-            (DocumentKind::Open, _) => (UnsavedKind::Open, None),
-            (DocumentKind::Limit, _) => (UnsavedKind::Limit, None),
-            (DocumentKind::Invoice, _) => (UnsavedKind::Invoice, receivable),
-            (DocumentKind::CreditNote, _) => (UnsavedKind::CreditNote, receivable),
-            (DocumentKind::Payment, _) => (UnsavedKind::Payment, receivable),
-            (_, DocumentBody::Hold { reason: HoldReason::Payment, .. }) => (UnsavedKind::Announcement, payable),
-            (_, DocumentBody::Hold { reason: HoldReason::Receivable | HoldReason::Unreconciled, .. }) => {
-                (UnsavedKind::Dispute, receivable)
-            }
-            (DocumentKind::Hold, _) => (UnsavedKind::Dispute, payable),
-            (DocumentKind::Release, _) => (UnsavedKind::Release, None),
-            (DocumentKind::Approval, _) => (UnsavedKind::Approval, payable),
-            (DocumentKind::Close, _) => (UnsavedKind::Close, None),
-            _ => (UnsavedKind::Limit, None),
+        let kind = match (document.get_kind(), &document.body) {
+            (DocumentKind::Open, _) => UnsavedKind::Open,
+            (DocumentKind::Limit, _) => UnsavedKind::Limit,
+            (DocumentKind::Invoice, _) => UnsavedKind::Invoice,
+            (DocumentKind::CreditNote, _) => UnsavedKind::CreditNote,
+            (DocumentKind::Payment, _) => UnsavedKind::Payment,
+            (_, DocumentBody::Hold { reason: HoldReason::Payment, .. }) => UnsavedKind::Announcement,
+            (DocumentKind::Hold, _) => UnsavedKind::Dispute,
+            (DocumentKind::Release, _) => UnsavedKind::Release,
+            (DocumentKind::Approval, _) | (_, DocumentBody::ApproveIncrease { .. }) => UnsavedKind::Approval,
+            (DocumentKind::Close, _) => UnsavedKind::Close,
+            (DocumentKind::Statement, _) => UnsavedKind::Statement,
+            (DocumentKind::PendingCredit, _) => UnsavedKind::PendingCredit,
+            (DocumentKind::Dismissal, _) => UnsavedKind::Dismissal,
+            (_, DocumentBody::Source { .. }) => UnsavedKind::Source,
+            (_, DocumentBody::PostedThrough { .. }) => UnsavedKind::PostedThrough,
+            (_, DocumentBody::Cap { .. }) => UnsavedKind::Cap,
+            (_, DocumentBody::Exclude { .. }) => UnsavedKind::Exclusion,
+            (DocumentKind::Account, _) => UnsavedKind::Finalization,
+        };
+        let direction = match document.get_creditor(trustline.side) {
+            Some(creditor) if creditor == trustline.side => Some(Direction::Receivable),
+            creditor => (creditor.is_some() || matches!(kind, UnsavedKind::Approval)).then_some(Direction::Payable),
         };
         let approved = Some(&document.number).filter(|_| document.get_kind() == DocumentKind::Approval);
         Self {

@@ -26,6 +26,9 @@ impl Contacts {
             account_codes,
             removed_account_codes,
             confirmed_layouts,
+            source,
+            bank_from,
+            bank_posted_through,
             set_off_exports,
             export_times,
             export_closings,
@@ -47,6 +50,9 @@ impl Contacts {
             if !self.peer_keys.entry(id).or_default().merge_backup(keys) {
                 conflicts.push(format!("The key of trustline {id} is blocked, because {CONFLICT_NOTE}."));
             }
+        }
+        if self.source.is_none() {
+            (self.source, self.bank_from, self.bank_posted_through) = (source, bank_from, bank_posted_through);
         }
         merge_maps(&mut self.confirmed_layouts, confirmed_layouts, |own, _| own);
         if (set_off_exports.len(), export_times.len()) > (self.set_off_exports.len(), self.export_times.len()) {

@@ -52,6 +52,15 @@ pub struct Contacts {
     /// The layouts of CSV files that the owner has confirmed.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub confirmed_layouts: ConfirmedLayouts,
+    /// The route by which customers' debts fall, once the owner has chosen one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<sinbrook_protocol::ledger::Source>,
+    /// With the source `bank`, the first day whose rows count.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bank_from: Option<jiff::civil::Date>,
+    /// With the source `bank`, the latest day that an import has posted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bank_posted_through: Option<jiff::civil::Date>,
     /// The exports of set-offs for the accounting system, by number.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub set_off_exports: BTreeMap<u32, SetOffExport>,

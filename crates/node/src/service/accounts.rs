@@ -1,36 +1,35 @@
-//! What planners know about each trustline.
+//! What planners know about the firm and its trustlines.
 
-use sinbrook_protocol::ledger::{Document, Side, TrustlineState};
+use std::collections::BTreeSet;
+
+use sinbrook_books::payments::{AccountView, FirmView};
+use sinbrook_protocol::ledger::{DocumentKind, Source};
 use sinbrook_protocol::{LinkId, Node, TrustlineId};
 
-use super::Service;
-
-/// One trustline, as a plan sees it. Its rows are in the ledger: see [`Service::read_ledger`].
-#[derive(Clone, Debug)]
-pub struct AccountView {
-    /// Its link.
-    pub link: LinkId,
-    /// Its identifier.
-    pub id: TrustlineId,
-    /// This firm's side.
-    pub side: Side,
-    /// The peer's own name.
-    pub peer_name: String,
-    /// The peer's code in this firm's accounting system.
-    pub account_code: Option<String>,
-    /// The log has been compared with the peer's since the node started, so it is not that of an old disk.
-    pub has_caught_up: bool,
-    /// The version that both ends support.
-    pub ledger_version: u16,
-    /// The state after the last entry of the log.
-    pub state: TrustlineState,
-    /// This firm's documents that are not in the log yet, in the order in which they will enter it.
-    pub queued_documents: Vec<Document>,
-}
+use super::requests::DocumentRequest;
+use super::{Service, ServiceError};
+use crate::calendar::{read_wall_clock, to_civil_date};
 
 impl Service {
+    /// Returns the firm's own settings.
+    pub fn get_firm_view(&self) -> FirmView {
+        let contacts = self.contacts.get();
+        FirmView {
+            source: contacts.source.unwrap_or_default(),
+            bank_from: contacts.bank_from,
+            bank_posted_through: contacts.bank_posted_through,
+            currency: self.config.currency.clone(),
+            today: to_civil_date(read_wall_clock().get_date()),
+        }
+    }
+
     /// Returns the view of each trustline, in the order of their links. The queued documents are durable by then.
     pub async fn read_accounts(&self) -> Vec<AccountView> {
+        self.read_selected_accounts(None).await
+    }
+
+    /// Does the same for those of the trustlines `ids` that exist, or for all.
+    pub(super) async fn read_selected_accounts(&self, ids: Option<BTreeSet<TrustlineId>>) -> Vec<AccountView> {
         let contacts = self.contacts.get();
         let read_account = move |node: &mut Node, link| {
             // A report calls these documents queued, also those whose own request still waits.
@@ -48,6 +47,35 @@ impl Service {
                 queued_documents: node.get_pending_documents(link).cloned().collect(),
             }
         };
-        self.engine.update(move |node| node.iter_links().map(|link| read_account(node, link)).collect()).await
+        let read_all = move |node: &mut Node| {
+            let links: Vec<LinkId> = match ids {
+                Some(ids) => ids.into_iter().filter_map(|id| node.find_link(id)).collect(),
+                None => node.iter_links().collect(),
+            };
+            links.into_iter().map(|link| read_account(node, link)).collect()
+        };
+        self.engine.update(read_all).await
+    }
+
+    /// Gives the firm's source to the trustlines of `requests` that still have the default, so that no typed invoice
+    /// of a new trustline is clearable without it.
+    pub(super) async fn adopt_source(&self, requests: &[(usize, &DocumentRequest)]) {
+        if self.contacts.get().source.unwrap_or_default() == Source::Typed {
+            return;
+        }
+        let (ids, document) = (
+            BTreeSet::from_iter(requests.iter().map(|(_, request)| request.get_trustline_id())),
+            self.get_firm_view().build_source(),
+        );
+        let list_documents = move |node: &Node| {
+            let has_default = |link: &LinkId| {
+                let view = node.get_trustline(*link);
+                view.record.state.get_account(view.side).source == Source::Typed
+                    && node.find_pending_document(*link, DocumentKind::Account, &document.number).is_none()
+            };
+            let links = ids.into_iter().filter_map(|id| node.find_link(id));
+            links.filter(has_default).map(|link| Ok((link, document.clone()))).collect()
+        };
+        self.submit_documents::<_, ServiceError>(list_documents).await;
     }
 }

@@ -2,18 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use sinbrook_books::payments::TypedPlan;
 use sinbrook_books::report::Direction;
 use sinbrook_protocol::ledger::{
     Document, DocumentBody, HoldReason, MAX_NAMED_INVOICES, ReleaseTarget, Submission, SubmitOptions,
 };
-use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
+use sinbrook_protocol::{Amount, Node, TrustlineId};
 
-use super::requests::{CreditNoteRequest, DocumentRequest, HoldRequest, InvoiceRequest, PaymentRequest};
-use super::{Receipt, SaveState, Service, ServiceError};
+use super::requests::{DocumentRequest, HoldRequest, InvoiceRequest};
+use super::{ErrorCode, Receipt, SaveState, Service, ServiceError};
 use crate::calendar::to_protocol_date;
 
 impl DocumentRequest {
-    fn get_trustline_id(&self) -> TrustlineId {
+    pub(super) fn get_trustline_id(&self) -> TrustlineId {
         match self {
             Self::Invoice(invoice) => invoice.trustline_id,
             Self::CreditNote(note) => note.trustline_id,
@@ -23,8 +24,9 @@ impl DocumentRequest {
         }
     }
 
-    /// Gives each named invoice the spelling that it has on the trustline of `link`.
-    fn match_spellings(&mut self, node: &Node, link: LinkId) {
+    /// Gives each named invoice the spelling that it has on its trustline.
+    pub(super) fn match_spellings(&mut self, node: &Node) {
+        let Some(link) = node.find_link(self.get_trustline_id()) else { return };
         let (payable, receivable) = (Some(Direction::Payable), Some(Direction::Receivable));
         let (direction, numbers): (_, &mut [String]) = match self {
             Self::CreditNote(note) => (receivable, note.invoice.as_mut_slice()),
@@ -40,29 +42,27 @@ impl DocumentRequest {
         numbers.iter_mut().take(MAX_NAMED_INVOICES).for_each(|number| node.match_spelling(link, creditor, number));
     }
 
-    fn into_submission(mut self, node: &Node, link: LinkId) -> Result<Submission, ServiceError> {
-        self.match_spellings(node, link);
-        let (number, body) = match self {
-            Self::Invoice(InvoiceRequest { number, amount, issue_date, due_date, .. }) => {
-                let [issue_date, due_date] = [issue_date, due_date].map(|date| date.map(to_protocol_date));
-                (number.trim().into(), DocumentBody::Invoice { amount, issue_date, due_date })
+    /// Returns the document of a request that needs no plan.
+    fn into_submission(mut self, node: &Node) -> Result<Submission, ServiceError> {
+        self.match_spellings(node);
+        match self {
+            Self::Invoice(invoice) => Ok(Document::from(invoice).into()),
+            Self::Announcement(hold) => build_hold(hold, HoldReason::Payment),
+            Self::Dispute(hold) => build_hold(hold, HoldReason::Dispute),
+            Self::Release(release) => {
+                Ok(Document { number: release.number, body: DocumentBody::Release(ReleaseTarget::Hold) }.into())
             }
-            Self::CreditNote(CreditNoteRequest { number, amount, invoice, issue_date, .. }) => {
-                let issue_date = issue_date.map(to_protocol_date);
-                (number.trim().into(), DocumentBody::CreditNote { amount, invoice, issue_date })
+            Self::CreditNote(_) | Self::Payment(_) | Self::Approval(_) => {
+                Err(ServiceError::new(ErrorCode::CatchingUp, "the trustline has only just appeared; try again"))
             }
-            Self::Payment(PaymentRequest { number, amount, invoices, announcement, value_date, .. }) => {
-                let announced_amount = announcement.as_ref().map(|number| node.get_hold_amount(link, number));
-                let amount = amount.or(announced_amount).ok_or_else(|| ServiceError::invalid("amount is missing"))?;
-                let value_date = value_date.map(to_protocol_date);
-                (number.trim().into(), DocumentBody::Transfer { amount, invoices, announcement, value_date })
-            }
-            Self::Announcement(hold) => return build_hold(hold, HoldReason::Payment),
-            Self::Dispute(hold) => return build_hold(hold, HoldReason::Dispute),
-            Self::Release(release) => (release.number, DocumentBody::Release(ReleaseTarget::Hold)),
-            Self::Approval(release) => (release.number, DocumentBody::Release(ReleaseTarget::Invoice)),
-        };
-        Ok(Document { number, body }.into())
+        }
+    }
+}
+
+impl From<InvoiceRequest> for Document {
+    fn from(InvoiceRequest { number, amount, issue_date, due_date, .. }: InvoiceRequest) -> Self {
+        let [issue_date, due_date] = [issue_date, due_date].map(|date| date.map(to_protocol_date));
+        Self { number: number.trim().into(), body: DocumentBody::Invoice { amount, issue_date, due_date } }
     }
 }
 
@@ -96,14 +96,8 @@ impl Service {
         let is_credit = |request: &&_| matches!(request, DocumentRequest::CreditNote(_) | DocumentRequest::Payment(_));
         let credits = requests.iter().flatten().filter(|request| raises_limit && is_credit(request));
         let credited_ids: BTreeSet<_> = credits.map(DocumentRequest::get_trustline_id).collect();
-        let (old_limits, links) = (self.read_accepted_limits(credited_ids.clone()).await, self.links);
-        let build_submission = move |node: &Node, request: DocumentRequest| {
-            let link = links.find_body_link(node, request.get_trustline_id())?;
-            let Submission { document, options } = request.into_submission(node, link)?;
-            Ok((link, Submission { document, options: SubmitOptions { raises_limit, ..options } }))
-        };
-        let build_all = move |node: &Node| requests.into_iter().map(|item| build_submission(node, item?)).collect();
-        let receipts = self.submit_documents(build_all).await;
+        let old_limits = self.read_accepted_limits(credited_ids.clone()).await;
+        let receipts = self.submit_requests(requests, raises_limit).await?;
         if !credited_ids.is_empty() {
             // An earlier invitation must not lower a limit that is raised, or that a queued document may raise.
             let is_queued = receipts.iter().flatten().any(|receipt| receipt.state == SaveState::Queued);
@@ -112,6 +106,42 @@ impl Service {
             self.endpoint.invitations.supersede_invitations(limits.into_keys().collect()).await?;
         }
         Ok(receipts)
+    }
+
+    async fn submit_requests<E: From<ServiceError> + Send + 'static>(
+        &self,
+        requests: Vec<Result<DocumentRequest, E>>,
+        raises_limit: bool,
+    ) -> Result<Vec<Result<Receipt, E>>, ServiceError> {
+        let valid =
+            Vec::from_iter(requests.iter().enumerate().filter_map(|(index, item)| Some((index, item.as_ref().ok()?))));
+        self.adopt_source(&valid).await;
+        let (plans, guard) = self.plan_requests(valid, raises_limit).await?;
+        let (mut documents, links) = (BTreeMap::new(), self.links);
+        for (index, planned) in &plans {
+            documents.insert(*index, planned.as_ref().map(|planned| planned.plan.clone()).map_err(Clone::clone));
+        }
+        let build_all = move |node: &Node| {
+            drop(guard);
+            let mut items = Vec::new();
+            for (index, request) in requests.into_iter().enumerate() {
+                let item = request.and_then(|request| {
+                    let link = links.find_body_link(node, request.get_trustline_id())?;
+                    let Submission { document, options } = match documents.remove(&index).transpose()? {
+                        Some(TypedPlan { leading, document }) => {
+                            items.extend(leading.map(|document| Ok((link, document.into()))));
+                            document.into()
+                        }
+                        None => request.into_submission(node)?,
+                    };
+                    Ok((link, Submission { document, options: SubmitOptions { raises_limit, ..options } }))
+                });
+                items.push(item);
+            }
+            items
+        };
+        let receipts = self.submit_documents(build_all).await;
+        if plans.is_empty() { Ok(receipts) } else { self.finish_plans(plans, receipts).await }
     }
 
     /// Returns this firm's `accepted_limit` on each of the trustlines `ids` that exists.

@@ -1,5 +1,6 @@
 //! Why an operation of the service fails.
 
+use sinbrook_books::payments::PaymentError;
 use sinbrook_protocol::ledger::Rejection;
 use sinbrook_protocol::node::{SubmitError, TrustlineView};
 
@@ -85,6 +86,20 @@ impl From<SubmitError> for ServiceError {
             SubmitError::Rejected(_) => ErrorCode::Invalid,
             SubmitError::OutboxFull(_) => ErrorCode::OutboxFull,
             SubmitError::CatchingUp | SubmitError::Stale => ErrorCode::CatchingUp,
+        };
+        Self::new(code, error)
+    }
+}
+
+impl From<PaymentError> for ServiceError {
+    fn from(error: PaymentError) -> Self {
+        let code = match error {
+            PaymentError::Invalid(_) => ErrorCode::Invalid,
+            PaymentError::NeedsConfirmation(_) => ErrorCode::NeedsConfirmation,
+            PaymentError::UnknownTransfer(_) => ErrorCode::NotFound,
+            PaymentError::Resolved(_) => ErrorCode::Conflict,
+            PaymentError::CatchingUp => ErrorCode::CatchingUp,
+            PaymentError::Report(_) => return Self::internal(error),
         };
         Self::new(code, error)
     }

@@ -9,6 +9,8 @@
 //! Nothing here depends on HTTP, and the engine never calls back.
 
 mod accounts;
+mod bank;
+mod credits;
 mod documents;
 mod error;
 mod links;
@@ -16,17 +18,20 @@ mod receipt;
 pub mod requests;
 mod set_off_exports;
 mod submission;
+mod transfers;
 
 use std::path::Path;
 use std::sync::Arc;
 
-pub use accounts::AccountView;
+pub use bank::{BankOptions, PostedDay};
 pub(crate) use error::explain_refusal;
 pub use error::{ErrorCode, ServiceError};
 pub(crate) use links::LinkFinder;
 pub use receipt::{QueueReason, Receipt, RequestEffect, SaveState};
+pub use sinbrook_books::payments::AccountView;
 pub use submission::PlanGuard;
 use tokio::sync::{Mutex, Semaphore};
+pub use transfers::{ResolutionRequest, TransferFilter};
 
 use crate::books::Books;
 use crate::config::Config;

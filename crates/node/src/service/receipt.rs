@@ -144,7 +144,9 @@ impl SubmittedDocument {
             }
             Ok(DocumentState::Queued) => Ok(self.describe_queued(node)),
             Ok(state) => self.describe_saved(node, state.into()),
-            Err(SubmitError::Rejected(cause @ Rejection::NoEffect)) => Ok(Receipt::without_effect(cause)),
+            Err(SubmitError::Rejected(cause @ (Rejection::NoEffect | Rejection::Covered))) => {
+                Ok(Receipt::without_effect(cause))
+            }
             Err(error) => Err(explain_refusal(&node.get_trustline(self.link), error, self.raises_limit)),
         }
     }

@@ -2,6 +2,7 @@
 
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
+pub use sinbrook_books::payments::{CreditNoteRequest, PaymentDecision, PaymentRequest};
 use sinbrook_books::report::Direction;
 use sinbrook_protocol::{Amount, TrustlineId};
 use utoipa::ToSchema;
@@ -49,27 +50,6 @@ pub struct InvoiceRequest {
     pub due_date: Option<Date>,
 }
 
-/// A credit note of this firm.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct CreditNoteRequest {
-    /// The trustline with the customer.
-    #[schema(value_type = String)]
-    pub trustline_id: TrustlineId,
-    /// The credit note's number.
-    pub number: String,
-    /// The amount credited, which is positive.
-    #[schema(value_type = String)]
-    pub amount: Amount,
-    /// The number of the invoice that it corrects.
-    pub invoice: Option<String>,
-    /// The date on the credit note.
-    #[schema(value_type = Option<String>, format = Date)]
-    pub issue_date: Option<Date>,
-    /// `record` answers `possible_duplicate`: it is further credit than an import has deducted from its invoice.
-    pub decision: Option<PaymentDecision>,
-}
-
 /// Names a hold to end.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -100,42 +80,4 @@ pub struct HoldRequest {
     /// For a dispute: `payable` holds the peer's invoices, and `receivable` this firm's own. The default is `payable`,
     /// unless only this firm's own invoices match.
     pub direction: Option<Direction>,
-}
-
-/// A bank payment that this firm has received.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct PaymentRequest {
-    /// The trustline with the payer.
-    #[schema(value_type = String)]
-    pub trustline_id: TrustlineId,
-    /// A reference, such as that of the bank transfer.
-    pub number: String,
-    /// The amount received. The default is what is open of the transfer, or what is not recorded yet of the announced one.
-    #[schema(value_type = Option<String>)]
-    pub amount: Option<Amount>,
-    /// The numbers of this firm's invoices that it pays first, at most 100. The default is those of the announcement
-    /// or the transfer.
-    #[serde(default)]
-    pub invoices: Vec<String>,
-    /// The number of the payer's announcement, whose hold ends.
-    pub announcement: Option<String>,
-    /// The date on which the bank credited it.
-    #[schema(value_type = Option<String>, format = Date)]
-    pub value_date: Option<Date>,
-    /// The id of the open transfer that it records, in full or in part. The default is one with the same amount, and
-    /// the same date or invoices.
-    pub transfer: Option<String>,
-    /// The answer to `possible_duplicate` or `needs_confirmation`.
-    pub decision: Option<PaymentDecision>,
-}
-
-/// The answer to a question about a typed payment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum PaymentDecision {
-    /// It is further money, and its amount is right.
-    Record,
-    /// The payment that the question named records this money. Only the announcement ends.
-    Duplicate,
 }

@@ -68,6 +68,15 @@ impl Service {
         guard: PlanGuard,
         documents: impl IntoIterator<Item = (LinkId, D)>,
     ) -> Result<Vec<Result<DocumentState, ServiceError>>, ServiceError> {
+        self.submit_chunks(Some(guard), documents).await
+    }
+
+    /// Does the same, and releases `guard` if there is one.
+    pub(super) async fn submit_chunks<D: Into<Submission> + Send + 'static>(
+        self: &Arc<Self>,
+        guard: Option<PlanGuard>,
+        documents: impl IntoIterator<Item = (LinkId, D)>,
+    ) -> Result<Vec<Result<DocumentState, ServiceError>>, ServiceError> {
         let (mut documents, mut tasks) = (documents.into_iter().peekable(), Vec::new());
         while documents.peek().is_some() {
             let chunk = Vec::from_iter(documents.by_ref().take(CHUNK_DOCUMENT_COUNT).map(Ok));

@@ -1,5 +1,7 @@
 //! Read-only access to a ledger.
 
+mod accounts;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fs::File;

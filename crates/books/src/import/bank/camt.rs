@@ -1,5 +1,6 @@
 //! Reads ISO 20022 camt.052, camt.053 and camt.054 messages, from version 02 on. Their entries have one form.
 
+use jiff::civil::Date;
 use roxmltree::Node;
 use sinbrook_protocol::Amount;
 
@@ -36,6 +37,7 @@ pub(super) fn parse_camt(text: &str, own_name: &str) -> Result<BankStatement, Im
     for report in find_elements(root, path) {
         let account = find_identifier(report, &["Acct/Id/IBAN", "Acct/Id/Othr/Id"]);
         let account_currency = find_text(report, &["Acct/Ccy"]).map(|code| code.chars().take(3).collect());
+        statement.period_start = statement.period_start.into_iter().chain(find_period_start(report)).min();
         for (entry, number) in find_elements(report, "Ntry").into_iter().zip(&mut numbers) {
             let create_error = |cause| ImportError::Camt(format!("entry {number}: {cause}"));
             let status = find_text(entry, &["Sts", "Sts/Cd", "Sts/Prtry"]);
@@ -44,7 +46,6 @@ pub(super) fn parse_camt(text: &str, own_name: &str) -> Result<BankStatement, Im
             for mut transaction in read_entry(entry, pending_status.is_some(), own_name).map_err(create_error)? {
                 if status != "BOOK" {
                     transaction.ambiguity = Some("its status is not BOOK".into());
-                    transaction.has_doubtful_status = true;
                 }
                 transaction.currency = transaction.currency.or_else(|| account_currency.clone());
                 statement
@@ -53,6 +54,20 @@ pub(super) fn parse_camt(text: &str, own_name: &str) -> Result<BankStatement, Im
         }
     }
     Ok(statement)
+}
+
+/// Returns the first day of the period of `report`, or else the day after its previous closing or that of its opening.
+fn find_period_start(report: Node) -> Option<Date> {
+    let find_balance_day = |balance: Node| {
+        let day = read_date(balance, &["Dt/Dt", "Dt/DtTm"]).ok()??;
+        match &*find_text(balance, &["Tp/CdOrPrtry/Cd"])? {
+            "OPBD" => Some(day),
+            "PRCD" => day.tomorrow().ok(),
+            _ => None,
+        }
+    };
+    let start = read_date(report, &["FrToDt/FrDtTm"]).ok().flatten();
+    start.into_iter().chain(find_elements(report, "Bal").into_iter().filter_map(find_balance_day)).min()
 }
 
 /// Returns the transactions of an entry, which has several if the bank booked a batch as one sum.

@@ -94,7 +94,6 @@ pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankS
             || (transaction.amount < Amount::ZERO && words.debit_returns.has_phrase_of(&text));
         let is_unchanged = balances.unchanged_rows.contains(&row.number);
         let status_ambiguity = find_status_ambiguity(&cells, &row, &unread_columns);
-        transaction.has_doubtful_status = status_ambiguity.is_some();
         transaction.ambiguity = (transaction.ambiguity.take())
             .or(status_ambiguity)
             .or(section_ambiguity)

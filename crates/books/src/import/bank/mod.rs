@@ -1,10 +1,14 @@
 //! Reads bank statements, and finds the trustlines and invoices that their transactions name.
 
+mod attribution;
 mod balances;
 mod batches;
 mod camt;
 mod csv;
 mod direction;
+#[cfg(test)]
+mod evidence_tests;
+mod payers;
 #[cfg(test)]
 mod spelling_tests;
 mod statement;
@@ -14,8 +18,10 @@ mod tests;
 mod text;
 mod unknown_columns;
 
+pub(crate) use attribution::{KnownNumber, NumberIndex, NumberKind};
+pub(crate) use payers::{Payer, PayerIndex};
 pub use statement::{BankLayout, BankStatement, BankTransaction, is_iban};
-pub use text::{list_clear_number_keys, list_invoice_keys, list_number_keys, names_other_invoice};
+pub(crate) use text::list_clear_number_keys;
 
 use super::error::ImportError;
 use super::format::{FormatOptions, decode_file, is_xml};

@@ -67,9 +67,6 @@ pub struct BankTransaction {
     pub is_reversal: bool,
     /// Why the file does not prove its amount or its direction.
     pub ambiguity: Option<String>,
-    /// The cause of `ambiguity` is its own status, and not the layout of its file.
-    #[serde(skip)]
-    pub has_doubtful_status: bool,
     /// Further names of the other party, such as the debtor behind an ultimate debtor.
     #[serde(skip)]
     pub other_names: Vec<String>,
@@ -90,12 +87,25 @@ pub struct BankStatement {
     /// The credits among them whose status undoes a booking, with the cause as their `ambiguity`.
     #[serde(skip)]
     pub cancelled: Vec<BankTransaction>,
+    /// The first day of the period that the file states.
+    #[serde(skip)]
+    pub period_start: Option<Date>,
     /// How the columns of a CSV file are read.
     #[serde(flatten)]
     pub column_layout: ColumnLayout,
 }
 
 impl BankStatement {
+    /// Returns the first day that the file is known to cover.
+    pub fn get_first_day(&self) -> Option<Date> {
+        self.items.iter().map(|item| item.booking_date).chain(self.period_start).min()
+    }
+
+    /// Returns the day of its last transaction.
+    pub fn get_last_day(&self) -> Option<Date> {
+        self.items.iter().map(|item| item.booking_date).max()
+    }
+
     /// Makes `account` the account of the transactions that have none.
     pub fn set_default_account(&mut self, account: &str) {
         let account = normalize_identifier(account);
@@ -110,7 +120,6 @@ impl BankStatement {
     ) -> Result<(), ImportError> {
         if transaction.is_reversal && transaction.amount > Amount::ZERO {
             transaction.ambiguity = Some("it may be the return of a payment that this firm sent".into());
-            transaction.has_doubtful_status = true;
         }
         match pending_status.map(|status| format!("its status {status:?} is not that of a booked transaction")) {
             Some(reason) => {
@@ -127,8 +136,8 @@ impl BankStatement {
 }
 
 impl BankTransaction {
-    /// Returns whether the other party is unnamed or a bank, as it may be for a return.
-    pub fn is_anonymous(&self) -> bool {
+    /// Returns whether the other party is unnamed or a bank.
+    pub(super) fn is_anonymous(&self) -> bool {
         self.counterparty.is_empty() || VOCABULARY.words.banks.has_phrase_of(&self.counterparty)
     }
 
@@ -136,11 +145,6 @@ impl BankTransaction {
     pub fn is_refund(&self) -> bool {
         VOCABULARY.words.refunds.has_phrase_of(&self.reference)
             || (self.amount < Amount::ZERO && self.has_undeducted_overpayment())
-    }
-
-    /// Returns whether its text is that of a refund in the statement of the firm that has sent it.
-    pub fn is_refund_at_sender(&self) -> bool {
-        self.is_refund() || self.has_undeducted_overpayment()
     }
 
     /// Returns whether its text has a word for an overpayment that follows no word such as `less`.

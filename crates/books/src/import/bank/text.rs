@@ -14,8 +14,6 @@ const MAX_NUMBER_WORD_COUNT: usize = 4;
 const MAX_JOINED_WORD_BYTES: usize = 140;
 /// The longest label, such as `account number`, that is looked for before a number.
 const MAX_LABEL_BYTES: usize = 16;
-/// A shorter number in a text is more likely a count than the end of an invoice's number.
-const MIN_SHORT_NUMBER_BYTES: usize = 3;
 /// The labels with which German banks join the parts of a SEPA text.
 const SEPA_TAGS: [&str; 6] = ["EREF+", "KREF+", "MREF+", "CRED+", "SVWZ+", "ABWA+"];
 
@@ -31,7 +29,7 @@ pub(super) enum Confidence {
 }
 
 /// Returns the number key of each phrase of `text` that may be a number.
-pub fn list_number_keys(text: &str) -> HashSet<String> {
+pub(super) fn list_number_keys(text: &str) -> HashSet<String> {
     let mut keys = HashSet::new();
     let Ok(_) = find_numbers::<(), Infallible>(text, |phrase| {
         keys.insert(get_number_key(phrase));
@@ -42,19 +40,12 @@ pub fn list_number_keys(text: &str) -> HashSet<String> {
 
 /// Returns those of the keys that are not more likely a count, a day or a year, unless they are the whole text or have a
 /// label such as `Ref`.
-pub fn list_clear_number_keys(text: &str) -> HashSet<String> {
+pub(crate) fn list_clear_number_keys(text: &str) -> HashSet<String> {
     let mut keys = list_number_keys(text);
     keys.retain(|key| rate_number(key, "", false) > Confidence::Low);
     keys.extend(text.split(", ").map(get_number_key));
     keys.extend(list_labelled_numbers(text).into_iter().map(get_number_key));
     keys
-}
-
-/// Returns the number keys by which a text may name the invoice with `number`: its own, and that of its last part.
-pub fn list_invoice_keys(number: &str) -> [String; 2] {
-    let key = get_number_key(number);
-    let last_part = key.rsplit(' ').next().filter(|part| part.len() >= MIN_SHORT_NUMBER_BYTES).unwrap_or(&key);
-    [key.clone(), last_part.into()]
 }
 
 /// Returns the numbers that follow a label of a transfer, as in `Ref 17`, but not in `Order ref 17` or `Payment 1 of 3`.
@@ -130,43 +121,6 @@ pub(super) fn find_numbers<T, E>(
         index += 1;
     }
     Ok(results)
-}
-
-/// Returns whether `text` names an invoice besides those with `numbers`: by a label, or by a number of their series.
-pub fn names_other_invoice<'a>(text: &str, numbers: impl Iterator<Item = &'a str>) -> bool {
-    let mut numbers = numbers.peekable();
-    numbers.peek().is_some() && names_missing_invoice(text, numbers, &HashSet::new())
-}
-
-/// Returns the same, also without `numbers`, and also for a number that has one of the prefixes `series`.
-pub(super) fn names_missing_invoice<'a>(
-    text: &str,
-    numbers: impl Iterator<Item = &'a str>,
-    series: &HashSet<String>,
-) -> bool {
-    let keys: Vec<_> = numbers.map(get_number_key).collect();
-    let known_parts: HashSet<_> = keys.iter().flat_map(|key| key.split(' ')).collect();
-    let prefixes: HashSet<_> = keys.iter().filter_map(|key| Some(key.rsplit_once(' ')?.0)).collect();
-    let (words, lists) = (Vec::from_iter(split_words(text)), &VOCABULARY.words);
-    let is_other_invoice = |index: usize| {
-        let word = words[index].trim_end_matches([',', ';']);
-        let key = get_number_key(word);
-        let (prefix, digits) = key.rsplit_once(' ').unwrap_or(("", &key));
-        let mut labels = words[..index].iter().rev().take(2).filter(|label| !lists.generic_numbers.contains(label));
-        let is_labelled = labels
-            .next()
-            .is_some_and(|label| lists.number_prefixes.contains(label) && !lists.references.contains(label));
-        digits.bytes().all(|byte| byte.is_ascii_digit())
-            && !known_parts.contains(digits)
-            && !known_parts.contains(key.replace(' ', "").as_str())
-            && (is_labelled
-                || series.contains(prefix)
-                || (prefixes.contains(prefix) && prefix.contains(char::is_alphabetic)))
-            && rate_number(word, "", false) > Confidence::Low
-            && !is_informal_date(word)
-            && !has_two_decimals(word)
-    };
-    (0..words.len()).any(|index| words[index].contains(char::is_numeric) && is_other_invoice(index))
 }
 
 /// Returns whether `words` end with one of `labels`, which a word such as `no` may follow.

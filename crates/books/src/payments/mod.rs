@@ -1,0 +1,23 @@
+//! Turns news of money into documents: bank statements, typed payments and credit notes, and the owner's decisions.
+//!
+//! Each planner is a function of its input and of the logs, and does no IO of its own. All state is in the logs, and no
+//! rule compares two amounts to decide whether they are the same money. `docs/payments.md` is the manual.
+
+mod account;
+mod archive;
+mod classification;
+mod numbers;
+mod statement;
+#[cfg(test)]
+mod tests;
+mod transfers;
+mod typed;
+
+pub use account::{Account, AccountLog, AccountView, FirmView, LogReader, build_posted_through};
+pub use archive::{ArchivedTransfer, Conversion};
+pub use statement::{
+    BankEffect, BankReport, MatchedTransaction, PlannedDocument, StatementOptions, StatementPlan, plan_statements,
+};
+use transfers::format_text;
+pub use transfers::{Resolution, Transfer};
+pub use typed::{CreditNoteRequest, PaymentDecision, PaymentError, PaymentRequest, TypedPlan};
