@@ -14,6 +14,7 @@ const LABELS = {
   daily_approval_limit: "Approve per day",
   delay_hours: "Hours to wait after an invoice",
   due_date: "Due date",
+  earlier: "Earlier set-offs that no export has",
   granted_limit: "They may owe you",
   issue_date: "Issue date",
   payable_account: "Payables account",
@@ -30,6 +31,8 @@ const LABELS = {
 /** Advice that the page words differently. @type {[RegExp, string][]} */
 const REWORDINGS = [
   [/set evidence=false/, "choose the format “JSON without signatures”"],
+  [/set earlier to include/, "choose “Include them”"],
+  [/set it to skip/, "choose “Skip them”"],
   [/(such as|as in) --/, "for example set --"],
   [/import (it )?again with --/, "choose --"],
   [/a credit_note/, "a credit note"],

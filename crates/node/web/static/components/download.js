@@ -38,6 +38,9 @@ export async function downloadFile(method, path, query, fileName) {
     throw new Error("The download was interrupted, and nothing was saved. Try again.");
   });
   saveFile(content, fileName ?? parseFileName(response.headers.get("content-disposition") ?? ""));
+  const exportNumber = response.headers.get("sinbrook-export-number");
+  if (exportNumber)
+    showToast("saved", `This is export ${exportNumber}. Once it is booked, say so at your next import.`);
   const staleCount = Number(response.headers.get("sinbrook-stale-trustline-count"));
   if (staleCount > 0) {
     showToast(

@@ -132,9 +132,14 @@ export function createList({ load, columns, emptyText, filters = {}, hasToolbar 
   const region = createLiveRegion(
     async () => {
       const query = /** @type {Record<string, string>} */ (Object.fromEntries(new FormData(toolbar)));
-      const pageCursors = cursors;
-      const page = await load({ ...query, limit: PAGE_SIZE, cursor: pageCursors.at(-1) });
-      return { ...page, pageCursors, isSearch: query.search !== "" };
+      const firstCursors = cursors;
+      // A later page that has lost its last item gives way to the one before it.
+      for (let pageCursors = cursors; ; pageCursors = pageCursors.slice(0, -1)) {
+        const page = await load({ ...query, limit: PAGE_SIZE, cursor: pageCursors.at(-1) });
+        if (page.items.length === 0 && pageCursors.length > 0) continue;
+        if (cursors === firstCursors) cursors = pageCursors;
+        return { ...page, pageCursors, isSearch: query.search !== "" };
+      }
     },
     ({ items, next_cursor, stale_trustline_count, pageCursors, isSearch }) => [
       Boolean(stale_trustline_count) && createBox("muted", STALE_NOTE),

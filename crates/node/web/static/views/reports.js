@@ -3,12 +3,15 @@
 import { canWrite } from "../api.js";
 import { downloadFile } from "../components/download.js";
 import { createForm } from "../components/form.js";
+import { createApiLoader, createList } from "../components/list.js";
 import { createBox, createCard, createNote, createPageHeading } from "../dom.js";
+import { formatTime } from "../format.js";
 
 /** @import { Field } from "../components/fields.js" */
 /** @typedef {{title: string, note: string, path: string, fields: Field[]}} Report */
 
 const ALL_FIRMS = "all";
+const ASK = "ask";
 const UNSIGNED_JSON = "unsigned_json";
 
 /** A file of all firms shows one firm's invoices to another, so it is never the default. @type {Field} */
@@ -19,8 +22,8 @@ const FIRM_OR_ALL_FIELD = {
 };
 /** @type {Field[]} */
 const PERIOD_FIELDS = [
-  { name: "from", type: "date", isOptional: true },
-  { name: "to", type: "date", isOptional: true },
+  { name: "from", type: "date", hint: "The day of booking in UTC, not of issue.", isOptional: true },
+  { name: "to", type: "date", hint: "The last day of booking, in UTC.", isOptional: true },
 ];
 /** @type {Field} */
 const STALE_FIELD = { name: "allow_stale", type: "checkbox" };
@@ -50,7 +53,7 @@ const NOTICES = {
 /** @type {Report} */
 const ACCOUNTING_EXPORT = {
   title: "Export to your accounts",
-  note: "The notices as payments against a clearing account, in a file that your accounting program imports. Export each day only once.",
+  note: "The notices as payments against a clearing account, in a file that your accounting program imports. Export each day only once. Each export has a number, which your next import asks for.",
   path: "/v1/notices/export",
   fields: [
     {
@@ -68,6 +71,10 @@ const ACCOUNTING_EXPORT = {
     },
     // Without a period, each export would repeat the payments of the earlier ones.
     ...PERIOD_FIELDS.map((field) => ({ ...field, isOptional: false })),
+    {
+      name: "earlier",
+      choices: { [ASK]: "Stop and tell me", include: "Include them", skip: "Skip them: they are booked" },
+    },
     { name: "allow_provisional", type: "checkbox" },
     STALE_FIELD,
   ],
@@ -109,6 +116,15 @@ const SIGNED_TOTAL = {
   fields: [...PERIOD_FIELDS, STALE_FIELD],
 };
 
+/** @type {import("../components/list.js").Column<import("#api").ExportSummary>[]} */
+const EXPORT_COLUMNS = [
+  { title: "Number", render: ({ number }) => String(number) },
+  { title: "From", style: "nowrap", render: ({ from }) => from },
+  { title: "To", style: "nowrap", render: ({ to }) => to },
+  { title: "Firms", render: ({ trustline_id }) => (trustline_id ? "One" : "All") },
+  { title: "Exported", render: ({ exported_at }) => formatTime(exported_at) },
+];
+
 /**
  * @param {Report} report
  * @param {string} [trustlineId] Replaces the choice of a firm.
@@ -118,6 +134,7 @@ function createReportCard({ title, note, path, fields }, trustlineId) {
   const form = createForm(shownFields, "Download", ({ trustline_id = trustlineId, ...values }) =>
     downloadFile("GET", path, {
       ...values,
+      earlier: values.earlier !== ASK && values.earlier,
       trustline_id: trustline_id !== ALL_FIRMS && trustline_id,
       ...(values.format === UNSIGNED_JSON && { format: "json", evidence: "false" }),
     }),
@@ -143,5 +160,14 @@ function createBackupCard() {
 export function createReportsView() {
   const reports = [NOTICES, ACCOUNTING_EXPORT, COUNTERPARTY_STATEMENT, SET_OFF_STATEMENT, JOURNAL, SIGNED_TOTAL];
   const cards = reports.map((report) => createReportCard(report));
-  return [createPageHeading("Reports"), createBox("columns", ...cards, canWrite() && createBackupCard())];
+  const exports = createList({
+    load: createApiLoader("/v1/set-off-exports"),
+    columns: EXPORT_COLUMNS,
+    hasToolbar: false,
+  });
+  return [
+    createPageHeading("Reports"),
+    createBox("columns", ...cards, canWrite() && createBackupCard()),
+    createCard("Earlier exports", exports),
+  ];
 }
