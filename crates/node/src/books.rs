@@ -1,6 +1,5 @@
 //! When the books catch up: before each read, and in the background once their file exists.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::{Arc, Mutex, Once};
@@ -13,7 +12,7 @@ use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::{DocumentKey, DocumentKind, DocumentRecord};
 use sinbrook_protocol::lift::{AwaitedEdge, Split};
 use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord};
-use sinbrook_protocol::{LinkId, PublicKey};
+use sinbrook_protocol::{LinkId, PublicKey, Time};
 
 use crate::config::ConfigError;
 use crate::contacts::{ContactBook, Contacts};
@@ -72,23 +71,28 @@ impl Books {
         ledger: &Reader,
         query: impl Fn(&Snapshot) -> Result<T, ReportError>,
     ) -> Result<T, ReportError> {
-        match self.run_link_query(ledger, None, &query) {
-            Err(error) if error.needs_rebuild() => self.run_link_query(ledger, None, query),
+        self.start_following();
+        let run_once = || {
+            let mut snapshot = self.catch_up(ledger)?;
+            Trustline::set_account_codes(&mut snapshot.trustlines, &self.contacts.get().account_codes);
+            query(&snapshot).inspect_err(|error| self.projection.discard_if_damaged(&snapshot, error))
+        };
+        match run_once() {
+            Err(error) if error.needs_rebuild() => run_once(),
             result => result,
         }
     }
 
-    /// Runs a `query` once that reads only the receivables of `links`, unless that is `None`.
-    pub fn run_link_query<T>(
-        self: &Arc<Self>,
-        ledger: &Reader,
-        links: Option<&BTreeSet<LinkId>>,
-        query: impl FnOnce(&Snapshot) -> Result<T, ReportError>,
-    ) -> Result<T, ReportError> {
-        self.start_following();
-        let (mut snapshot, contacts) = (self.projection.catch_up(ledger, links)?, self.contacts.get());
-        Trustline::set_account_codes(&mut snapshot.trustlines, &contacts.account_codes);
-        query(&snapshot).inspect_err(|error| self.projection.discard_if_damaged(&snapshot, error))
+    fn catch_up(&self, ledger: &Reader) -> Result<Snapshot, ReportError> {
+        let contacts = self.contacts.get();
+        let write_offs = contacts.write_offs.iter().map(|(id, write_off)| (*id, write_off.written_off_at));
+        let blocks = contacts.peer_keys.iter().filter_map(|(id, keys)| {
+            let block =
+                keys.block.as_ref().filter(|block| keys.approved_key.is_none_or(|key| key == block.signing_key));
+            Some((*id, block?.blocked_at))
+        });
+        let departures = blocks.chain(write_offs).map(|(id, time)| (id, Time(time.as_microsecond())));
+        self.projection.catch_up(ledger, &departures.collect())
     }
 
     /// See [`Projection::sync_commits`].
@@ -147,7 +151,7 @@ impl Books {
             commits.mark_unchanged();
             document_commits.mark_unchanged();
             let books = self.clone();
-            let catch_up = move || books.projection.catch_up(&Reader::open(&books.data_directory)?, None).map(drop);
+            let catch_up = move || books.catch_up(&Reader::open(&books.data_directory)?).map(drop);
             if self.projection.has_file()
                 && let Ok(Err(error)) = tokio::task::spawn_blocking(catch_up).await
             {

@@ -21,7 +21,12 @@ pub enum Command {
         peer: PeerArguments,
         #[command(flatten)]
         terms: SetOffArguments,
+        /// Keep set-offs provisional until the cut-off, so that better loops can replace them
+        #[arg(long)]
+        corrections: Option<Switch>,
     },
+    /// Make a trustline's provisional amount a final set-off now, which pays invoices
+    Finalize(PeerArguments),
     /// Show or change the set-off terms with which this firm opens new trustlines
     DefaultSetOff {
         #[command(flatten)]
@@ -83,10 +88,12 @@ fn parse_hours(text: &str) -> anyhow::Result<ClearingHours> {
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::SetOff { peer, terms } if terms == SetOffArguments::default() => print_terms(&peer),
-        Command::SetOff { peer, terms } => {
-            let (client, id) = peer.connect()?;
-            peer.action.print_receipt(client.put(&format!("/v1/trustlines/{id}/set-off"), &SetOffChange::from(terms))?)
+        Command::SetOff { peer, terms, corrections: None } if terms == SetOffArguments::default() => print_terms(&peer),
+        Command::Finalize(peer) => peer.post_action("finalize"),
+        Command::SetOff { peer, terms, corrections } => {
+            let ((client, id), mut change) = (peer.connect()?, json!(SetOffChange::from(terms)));
+            change["corrections"] = json!(corrections.map(|switch| switch == Switch::On));
+            peer.action.print_receipt(client.put(&format!("/v1/trustlines/{id}/set-off"), &change)?)
         }
         Command::DefaultSetOff { terms, action } => {
             let (client, change) =
@@ -133,14 +140,15 @@ fn describe_clearing(Clearing { enabled, hours, active, time_zone, .. }: Clearin
 }
 
 /// Returns set-off terms in words.
-pub fn describe_terms(SetOffControl { enabled, after_due_date, delay_hours }: SetOffControl) -> String {
-    match (enabled, after_due_date, delay_hours) {
+pub fn describe_terms(SetOffControl { enabled, after_due_date, delay_hours, corrections }: SetOffControl) -> String {
+    let text: String = match (enabled, after_due_date, delay_hours) {
         (false, ..) => "never".into(),
         (true, false, 0) => "at once".into(),
         (true, true, 0) => "from the due date".into(),
         (true, false, hours) => format!("{hours} h after an invoice is saved"),
         (true, true, hours) => format!("from the due date, and at least {hours} h after an invoice is saved"),
-    }
+    };
+    text + if enabled && corrections == Some(false) { ", and final at once" } else { "" }
 }
 
 fn print_terms(peer: &PeerArguments) -> anyhow::Result<()> {

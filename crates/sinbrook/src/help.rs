@@ -7,11 +7,11 @@ use clap::builder::StyledStr;
 const GROUPS: [(&str, &str); 9] = [
     ("Run a node", "init run page status attention backup restore"),
     ("Connect firms", "invite accept invitations revoke accounts addresses dial connections"),
-    ("Trustlines", "trustlines limit account close reopen write-off"),
+    ("Trustlines", "trustlines trustline limit account close reopen write-off"),
     ("Invoices", "import invoice credit-note approve dispute release outbox withdraw refusals dismiss"),
     ("Bank payments", "announce-payment confirm-payment bank-statement posted-through transfers resolve-transfer"),
-    ("Clearing", "clearing set-off default-set-off consent cleared signed-total add-totals splits"),
-    ("Books", "invoices documents history holds notices changes statement export exports journal verify"),
+    ("Clearing", "clearing set-off finalize default-set-off consent cleared signed-total add-totals splits"),
+    ("Books", "invoices documents adjustments history holds notices changes statement export exports journal verify"),
     ("Keys", "key block unblock replace-key approve-key"),
     ("Try and test", "demo scenario testnet simulate"),
 ];

@@ -30,9 +30,16 @@ pub enum Command {
     },
     /// List credit notes and payments, newest first
     Documents {
-        /// Only credit notes, or only payments
-        #[arg(long, value_parser = ["credit_note", "payment"])]
+        /// Only this kind. The last two are listed while they are unapplied
+        #[arg(long, value_parser = ["credit_note", "payment", "set_off", "stated_credit"])]
         kind: Option<String>,
+        #[command(flatten)]
+        filter: Filter,
+        #[command(flatten)]
+        list: ListArguments,
+    },
+    /// List what statements of open amounts have changed, newest first
+    Adjustments {
         #[command(flatten)]
         filter: Filter,
         #[command(flatten)]
@@ -239,6 +246,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                 "due_date",
                 "amount",
                 "remainder",
+                "provisional",
                 "status",
             ];
             filter.print_list(&list, "/v1/invoices", ("status", status), &columns)
@@ -247,10 +255,14 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             let columns = ["peer_name", "direction", "sequence", "kind", "number", "date", "amount", "unapplied"];
             filter.print_list(&list, "/v1/documents", ("kind", kind), &columns)
         }
+        Command::Adjustments { filter, list } => {
+            let columns = ["peer_name", "direction", "booked_at", "number", "amount", "remainder"];
+            filter.print_list(&list, "/v1/adjustments", ("kind", None), &columns)
+        }
         Command::History { peer, sequence, list } => {
             let id = find_trustline(&list.connection.connect()?, &peer)?;
             let path = format!("/v1/trustlines/{id}/documents/{sequence}/history");
-            list.print_list(&path, &(), &["booked_at", "kind", "number", "amount", "remainder"])
+            list.print_list(&path, &(), &["booked_at", "kind", "reason", "number", "amount", "remainder"])
         }
         Command::Notices { trustline, period, list } => {
             let columns = ["date", "number", "peer_name", "receivable", "payable", "bilateral", "is_final"];

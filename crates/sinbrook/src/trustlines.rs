@@ -3,11 +3,13 @@
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use serde_json::{Value, json};
-use sinbrook_node::api::status::Status;
+use sinbrook_books::report::accounts::{Attestation, DebtAccount};
+use sinbrook_node::api::status::{SetOffShare, Status};
+use sinbrook_node::api::trustlines::Trustline;
 use sinbrook_protocol::Amount;
 
 use crate::action::{ActionArguments, PeerArguments};
-use crate::listing::ListArguments;
+use crate::listing::{ListArguments, format_cell};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -21,6 +23,8 @@ pub enum Command {
         #[command(flatten)]
         list: ListArguments,
     },
+    /// Show one trustline, and why its balance is more than its clearable amount
+    Trustline(PeerArguments),
     /// Change this firm's limits on a trustline. An omitted one stays as it is
     #[command(mut_group("Limits", |group| group.required(true)))]
     Limit {
@@ -81,6 +85,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                 "account_code",
                 "peer_name",
                 "balance",
+                "provisional",
                 "receivable_limit",
                 "payable_limit",
                 "open",
@@ -91,6 +96,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             ];
             list.print_list("/v1/trustlines", &json!({"search": search}), &columns)
         }
+        Command::Trustline(peer) => print_trustline(&peer),
         Command::Limit { peer, limits } => {
             let (client, id) = peer.connect()?;
             peer.action.print_receipt(client.put(&format!("/v1/trustlines/{id}/limits"), &limits)?)
@@ -121,6 +127,60 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
     }
 }
 
+fn print_trustline(peer: &PeerArguments) -> anyhow::Result<()> {
+    let (client, id) = peer.connect()?;
+    let response: Value = client.get(&format!("/v1/trustlines/{id}"), &[])?;
+    let Trustline { peer_name, balance, provisional, cut_off, clearing, receivables, payables, .. } =
+        serde_json::from_value(response.clone())?;
+    let mut lines =
+        vec![format!("Firm        {peer_name}"), format!("Balance     {balance} (positive: owed to this firm)")];
+    if provisional != Amount::ZERO {
+        let end = cut_off.map(|time| format!(", and final from {time:.0}")).unwrap_or_default();
+        lines.push(format!("Provisional {provisional} is deducted{end}"));
+    }
+    lines.extend(clearing.map(|clearing| format!("Clearing    {}", clearing.message)));
+    for (title, account) in [("Receivables", receivables), ("Payables", payables)] {
+        lines.push(format!("\n{title}"));
+        lines.extend(describe_account(account).into_iter().map(|(label, text)| format!("  {label:<13} {text}")));
+    }
+    peer.action.print_result(&response, &lines.join("\n"))
+}
+
+/// Returns the labelled lines about `account`, without those that say nothing.
+fn describe_account(account: DebtAccount) -> Vec<(&'static str, String)> {
+    let DebtAccount { debt, clearable, set_off, paid_twice, .. } = account;
+    let posted = account.posted_through.map(|day| format!(", posted through {day}")).unwrap_or_default();
+    let describe_statement = |Attestation { posted_through, set_offs_through, export_number, .. }| {
+        let set_offs = match export_number {
+            Some(number) => format!("the set-offs through export {number}"),
+            None if set_offs_through == 0 => "no set-off".into(),
+            None => format!("the set-offs through entry {set_offs_through}"),
+        };
+        format!("through {posted_through}, with {set_offs}")
+    };
+    let mut lines = vec![("Source", format_cell(&json!(account.source)) + &posted)];
+    lines.extend(account.creditor_statement.map(|statement| ("Statement", describe_statement(statement))));
+    lines.extend(account.debtor_statement.map(|statement| ("Debtor's list", describe_statement(statement))));
+    lines.push(("Debt", format!("{debt} = {clearable} clearable")));
+    lines.extend(account.causes.iter().map(|part| ("", format!("+ {} {}", part.amount, part.description))));
+    let amounts =
+        [("Overpaid", account.overpayment), ("Pending", account.pending_credit), ("Over limit", account.over_limit)];
+    lines.extend(
+        amounts
+            .into_iter()
+            .filter(|(_, amount)| *amount > Amount::ZERO)
+            .map(|(label, amount)| (label, amount.to_string())),
+    );
+    lines.extend(
+        (paid_twice > Amount::ZERO).then(|| ("Paid twice", format!("{paid_twice} of {set_off} that was set off"))),
+    );
+    lines
+}
+
+fn describe_share(share: SetOffShare) -> String {
+    format!("{} ({}%)", share.paid_twice, share.paid_twice_percent)
+}
+
 fn print_status(action: &ActionArguments) -> anyhow::Result<()> {
     let response: Value = action.connection.connect()?.get("/v1/status", &[])?;
     let status: Status = serde_json::from_value(response.clone())?;
@@ -136,6 +196,15 @@ fn print_status(action: &ActionArguments) -> anyhow::Result<()> {
         format!(
             "Unfinished  set-offs of {} receivable and {} payable await the other firm",
             status.totals.receivable_awaiting_peer, status.totals.payable_awaiting_peer
+        ),
+        format!(
+            "Provisional set-offs of {} receivable and {} payable are deducted",
+            status.totals.receivable_provisional, status.totals.payable_provisional
+        ),
+        format!(
+            "Paid twice  {} of the receivables that were set off, and {} of the payables",
+            describe_share(status.receivable_set_offs),
+            describe_share(status.payable_set_offs)
         ),
         format!("Written off {} (trustlines: {})", status.totals.written_off, status.written_off_count),
         format!("Queued      {} documents", status.pending_count),

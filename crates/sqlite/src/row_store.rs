@@ -58,3 +58,9 @@ pub fn write_rows(connection: &Connection, link: LinkId, changes: &RowChanges) -
 pub fn decode_column<T: DeserializeOwned>(value: ValueRef<'_>) -> Result<T> {
     Ok(encoding::decode(value.as_blob()?).map_err(|error| FromSqlError::Other(error.into()))?)
 }
+
+/// Deletes all rows of `link`.
+pub fn delete_rows(connection: &Connection, link: LinkId) -> Result<()> {
+    let first_key = i64::from(link.0) << 8;
+    connection.execute("DELETE FROM open_items WHERE queue BETWEEN ?1 AND ?1 + 255", [first_key]).map(drop)
+}

@@ -3,10 +3,11 @@
 use rusqlite::types::{Assign, FromSql, FromSqlError, FromSqlResult, ValueRef};
 use rusqlite::{Connection, Row, ToSql};
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::ledger::Side;
+use sinbrook_protocol::ledger::{Cause, Side};
 use sinbrook_protocol::{Amount, Date, LinkId, Time};
 use utoipa::ToSchema;
 
+use crate::row_store::decode_column;
 use crate::sql::query_row;
 
 /// The low bits of an [`EntryId`], which hold the sequence number. The others hold the link.
@@ -18,18 +19,19 @@ const MAX_SEQUENCE: u64 = (1 << SEQUENCE_BITS) - 1;
 /// other tables or of the allocation rule.
 pub(super) const FORMAT_VERSION: i32 = 10;
 
-/// The integer literals are discriminants of [`ItemKind`].
+/// The integer literals are discriminants of [`MovementKind`]. `events` has the movements that are no items.
 pub(super) const TABLES: &str = "
     CREATE TABLE heads (link INTEGER PRIMARY KEY, is_sequencer, entry_count, hash);
-    CREATE TABLE states (link INTEGER PRIMARY KEY, state);
+    CREATE TABLE states (link INTEGER PRIMARY KEY, state, assumed_final_at);
     CREATE TABLE changes (position INTEGER PRIMARY KEY, entry_id, checksum);
     CREATE TABLE items (id INTEGER PRIMARY KEY, booked_at, kind, direction, number TEXT, amount, issue_date, due_date,
-        remainder, held_amount, is_unapproved, credited_amount, status, number_key TEXT);
-    CREATE INDEX receivables_by_number_key ON items (number_key) WHERE number_key IS NOT NULL;
-    CREATE INDEX credits_and_reduced_invoices ON items (id >> 40) WHERE remainder > 0 AND (kind > 0 OR remainder < amount);
-    CREATE INDEX payments_by_time ON items (id >> 40, booked_at) WHERE kind = 2;
+        remainder, held_amount, is_unapproved, credited_amount, status, causes, was_provisional);
     CREATE INDEX documents_by_status ON items (status, direction, booked_at) WHERE kind < 3;
-    CREATE INDEX unapplied_lifts ON items (booked_at) WHERE kind = 3 AND remainder > 0;
+    CREATE INDEX unapplied_credits ON items (booked_at) WHERE kind >= 3 AND remainder > 0;
+    CREATE TABLE events (position INTEGER PRIMARY KEY, entry_id, booked_at, kind, direction, number TEXT, amount,
+        remainder);
+    CREATE INDEX events_by_entry ON events (entry_id);
+    CREATE INDEX adjustments_by_time ON events (booked_at) WHERE kind = 4;
     CREATE TABLE number_blocks (id INTEGER PRIMARY KEY, booked_at, last_booked_at, numbers TEXT);
     CREATE TABLE allocations (entry_id, source_id, item_id, booked_at, amount, remainder,
         PRIMARY KEY (entry_id, source_id, item_id)) WITHOUT ROWID;
@@ -37,8 +39,8 @@ pub(super) const TABLES: &str = "
         original_amount);
     CREATE INDEX holds_by_time ON holds (booked_at);
     CREATE TABLE held_items (hold_id, item_id, amount, PRIMARY KEY (hold_id, item_id)) WITHOUT ROWID;
-    CREATE TABLE invoice_events (item_id, entry_id, number TEXT, booked_at, kind, amount,
-        PRIMARY KEY (item_id, entry_id, number)) WITHOUT ROWID;
+    CREATE TABLE invoice_events (item_id, entry_id, number TEXT, booked_at, kind, amount, is_payment,
+        PRIMARY KEY (item_id, entry_id, number, kind)) WITHOUT ROWID;
     CREATE TABLE notices (link INTEGER, date INTEGER, ordinal, first_id, last_id, receivable, payable, bilateral,
         PRIMARY KEY (link, date)) WITHOUT ROWID;
     CREATE INDEX notices_by_date ON notices (date);
@@ -122,7 +124,10 @@ define_column_enum! {
         Invoice = 0,
         CreditNote = 1,
         Payment = 2,
+        /// A final lift, or provisional lifts that became final.
         Lift = 3,
+        /// The unapplied credit that a statement of open amounts has added.
+        StatedCredit = 4,
     }
 }
 
@@ -133,7 +138,7 @@ define_column_enum! {
         PartlyPaid = 1,
         /// A dispute or an announced payment covers all or part of the remainder.
         Held = 2,
-        /// It exceeded the debtor's daily approval limit.
+        /// It exceeded the debtor's daily approval limit, or a statement has raised its open amount.
         AwaitingApproval = 3,
         Paid = 4,
         /// Credit notes have cancelled all of it.
@@ -151,22 +156,40 @@ define_column_enum! {
         Hold = 4,
         Release = 5,
         Approval = 6,
+        /// A statement of open amounts changed the remainder.
+        Adjustment = 7,
+        PendingCredit = 8,
+        PendingCreditEnded = 9,
+        /// A set-off turned out to have paid what other money paid too.
+        PaidTwice = 10,
     }
 }
 
-/// What a movement or an allocated document is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub(super) enum MovementKind {
-    Invoice,
-    CreditNote,
-    Payment,
-    /// One edge of a lift.
-    SetOff,
-    /// The two firms' invoices cancel each other. The balance does not change.
-    BilateralSetOff,
-    /// The rest of an earlier credit note, payment or set-off pays invoices. The balance does not change.
-    CarriedCredit,
+define_column_enum! {
+    /// What a movement or an allocated document is.
+    MovementKind {
+        Invoice = 0,
+        CreditNote = 1,
+        Payment = 2,
+        /// One edge of a final lift, or the provisional amount that has become final.
+        SetOff = 3,
+        /// A statement of open amounts has changed an invoice or a credit. The amount is signed.
+        Adjustment = 4,
+        /// The two firms' invoices cancel each other. The balance does not change.
+        BilateralSetOff = 5,
+        /// The rest of an earlier credit note, payment or set-off pays invoices. The balance does not change.
+        CarriedCredit = 6,
+        /// One edge of a lift that lowers the debt, and pays no invoice yet.
+        ProvisionalSetOff = 7,
+        /// One edge of a lift that takes back a provisional amount.
+        Restore = 8,
+        /// A limit keeps a stated amount out of the balance, or has room for it now. The amount is signed.
+        OverLimit = 9,
+        /// Money is reported that the source does not have yet. The balance does not change.
+        PendingCredit = 10,
+        /// The source has covered the day of that money, or it was recorded or dismissed.
+        PendingCreditEnded = 11,
+    }
 }
 
 /// Converts an [`ItemKind`] to each enumeration of the API that extends it.
@@ -179,6 +202,7 @@ macro_rules! implement_from_item_kind {
                     ItemKind::CreditNote => Self::CreditNote,
                     ItemKind::Payment => Self::Payment,
                     ItemKind::Lift => Self::SetOff,
+                    ItemKind::StatedCredit => Self::Adjustment,
                 }
             }
         }
@@ -194,6 +218,19 @@ impl std::fmt::Display for MovementKind {
     }
 }
 
+impl MovementKind {
+    /// Returns by how much a movement of this kind and `amount` raises the debt that it concerns.
+    pub fn get_debt_change(self, amount: Amount) -> Amount {
+        match self {
+            Self::Invoice | Self::Restore | Self::Adjustment | Self::OverLimit => amount,
+            Self::CreditNote | Self::Payment | Self::SetOff | Self::ProvisionalSetOff => -amount,
+            Self::BilateralSetOff | Self::CarriedCredit | Self::PendingCredit | Self::PendingCreditEnded => {
+                Amount::ZERO
+            }
+        }
+    }
+}
+
 impl ItemKind {
     /// Returns the `status` column of a credit of this kind. The values follow those of [`InvoiceStatus`], so that one
     /// index serves the lists of invoices and of credits.
@@ -206,6 +243,11 @@ impl Direction {
     /// Returns the direction of the debt to `creditor`, for the firm on `own_side`.
     pub(super) fn from_sides(creditor: Side, own_side: Side) -> Self {
         if creditor == own_side { Self::Receivable } else { Self::Payable }
+    }
+
+    /// Returns a `change` of this debt as a change of the balance, which is positive if the peer owes this firm.
+    pub(super) fn to_balance(self, change: Amount) -> Amount {
+        if self == Self::Receivable { change } else { -change }
     }
 
     pub(super) fn get_opposite(self) -> Self {
@@ -236,6 +278,10 @@ pub(super) struct Item {
     pub is_unapproved: bool,
     /// What credit notes have cancelled of it, before or after that was paid.
     pub credited_amount: Amount,
+    /// The parts of an invoice's remainder that its own limits keep out of set-offs.
+    pub causes: Vec<(Cause, Amount)>,
+    /// It is a set-off whose lifts have changed the balance already.
+    pub was_provisional: bool,
 }
 
 impl Item {
@@ -254,6 +300,13 @@ impl Item {
             held_amount: Amount(row.get(9)?),
             is_unapproved: row.get(10)?,
             credited_amount: Amount(row.get(11)?),
+            causes: row
+                .get_ref(13)?
+                .as_blob_or_null()?
+                .map(|_| decode_column(row.get_ref(13)?))
+                .transpose()?
+                .unwrap_or_default(),
+            was_provisional: row.get(14)?,
         })
     }
 
@@ -264,11 +317,6 @@ impl Item {
     /// Returns the debt that its remainder adds to: a credit is a claim of the debtor.
     pub fn get_claim_direction(&self) -> Direction {
         if self.kind == ItemKind::Invoice { self.direction } else { self.direction.get_opposite() }
-    }
-
-    /// Returns its effect on the balance, which is positive if the peer owes this firm.
-    pub fn get_balance_change(&self) -> Amount {
-        if self.get_claim_direction() == Direction::Receivable { self.amount } else { -self.amount }
     }
 
     /// Returns the part of the remainder that is neither held nor awaits approval.
@@ -282,11 +330,11 @@ impl Item {
     }
 
     pub fn get_status(&self) -> InvoiceStatus {
-        if self.credited_amount == self.amount {
+        if self.credited_amount >= self.amount && self.remainder == Amount::ZERO {
             InvoiceStatus::Credited
         } else if self.remainder == Amount::ZERO {
             InvoiceStatus::Paid
-        } else if self.is_unapproved {
+        } else if self.is_unapproved || self.causes.iter().any(|(cause, _)| *cause == Cause::Increase) {
             InvoiceStatus::AwaitingApproval
         } else if self.held_amount > Amount::ZERO {
             InvoiceStatus::Held

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::{
-    Document, DocumentBody, DocumentKind, EntryRules, HoldReason, Operation, Outcome, Reserve, ReserveV1, Side, Sides,
+    CreditOrigin, Direction, Document, DocumentBody, DocumentKind, EntryRules, Exclusion, HoldReason, Operation,
+    Outcome, PendingCredit, Reserve, Side, Sides, Source,
 };
 use sinbrook_protocol::storage::StoredEntry;
 use sinbrook_protocol::{Amount, Digest, PublicKey};
@@ -107,7 +108,12 @@ pub enum EntryContent {
         lift_id: LiftId,
         #[schema(value_type = String)]
         amount: Amount,
+        /// The firm that is owed on this edge, in either direction.
         creditor: String,
+        /// `cancel` or `restore`.
+        #[serde(default)]
+        #[schema(value_type = String, required)]
+        direction: Direction,
     },
     Settle {
         #[schema(value_type = String)]
@@ -118,13 +124,86 @@ pub enum EntryContent {
         version: u16,
     },
     Mature,
-    /// An entry of ledger version 7.
-    Other,
     ReplaceKey {
         /// The firm whose key is replaced.
         firm: String,
         #[schema(value_type = String)]
         signing_key: PublicKey,
+    },
+    SetOff {
+        /// The opposite invoices of the entries up to this one pay each other.
+        through_sequence: u64,
+    },
+    Unlock {
+        #[schema(value_type = String)]
+        lift_id: LiftId,
+    },
+    Finalize {
+        issuer: String,
+    },
+    Source {
+        creditor: String,
+        #[schema(value_type = String)]
+        source: Source,
+        #[schema(value_type = Option<String>, format = Date)]
+        posted_through: Option<jiff::civil::Date>,
+    },
+    PostedThrough {
+        creditor: String,
+        #[schema(value_type = String, format = Date)]
+        posted_through: jiff::civil::Date,
+    },
+    /// One part of a statement of open amounts. The feed has its adjustments.
+    Statement {
+        issuer: String,
+        creditor: String,
+        #[schema(value_type = String, format = Date)]
+        posted_through: jiff::civil::Date,
+        set_offs_through: u64,
+        /// The sum of the open amounts of all parts.
+        #[schema(value_type = String)]
+        #[serde(deserialize_with = "Amount::deserialize_total")]
+        amount: Amount,
+        #[schema(value_type = String)]
+        credit: Amount,
+        row_count: u32,
+        is_last_part: bool,
+    },
+    PendingCredit {
+        number: String,
+        #[schema(value_type = String)]
+        amount: Amount,
+        issuer: String,
+        creditor: String,
+        #[schema(value_type = String, format = Date)]
+        day: jiff::civil::Date,
+        invoices: Vec<String>,
+        #[schema(value_type = String)]
+        origin: CreditOrigin,
+    },
+    Dismissal {
+        number: String,
+        issuer: String,
+    },
+    Cap {
+        issuer: String,
+        creditor: String,
+        invoice: String,
+        #[schema(value_type = String)]
+        amount: Amount,
+    },
+    Exclusion {
+        creditor: String,
+        invoice: String,
+        /// Null for a release.
+        #[schema(value_type = Option<String>)]
+        exclusion: Option<Exclusion>,
+    },
+    IncreaseApproval {
+        debtor: String,
+        invoice: String,
+        #[schema(value_type = String)]
+        amount: Amount,
     },
 }
 
@@ -148,19 +227,22 @@ impl LogEntry {
     /// Returns the API's form of `stored`, an entry of the trustline that has `history`.
     pub fn new(stored: StoredEntry, history: &FirmHistory) -> Self {
         let (firms, side) = (history.get_at_entry(stored.sequence), stored.entry.get_author());
-        let (author, issuer_key) = (firms[side].name.clone(), firms[side].public_key);
+        let issuer_key = firms[side].public_key;
+        let describe_reserve = |Reserve { lift_id, amount, direction, .. }| {
+            let creditor = if direction == Direction::Cancel { side } else { side.get_opposite() };
+            EntryContent::Reserve { lift_id, amount, creditor: firms[creditor].name.clone(), direction }
+        };
         let content = match stored.entry.operation {
             Operation::Document(document) => describe_document(document, side, firms, stored.is_held),
             Operation::Upgrade { version } => EntryContent::Upgrade { version },
             Operation::Mature => EntryContent::Mature,
-            Operation::SetOff { .. } | Operation::Unlock(_) => EntryContent::Other,
+            Operation::SetOff { through_sequence } => EntryContent::SetOff { through_sequence },
+            Operation::Unlock(lift_id) => EntryContent::Unlock { lift_id },
             Operation::ReplaceKey { side, signing_key } => {
                 EntryContent::ReplaceKey { firm: firms[side].name.clone(), signing_key }
             }
-            Operation::Reserve(Reserve { lift_id, amount, .. })
-            | Operation::ReserveV1(ReserveV1 { lift_id, amount, .. }) => {
-                EntryContent::Reserve { lift_id, amount, creditor: author }
-            }
+            Operation::Reserve(reserve) => describe_reserve(reserve),
+            Operation::ReserveV1(reserve) => describe_reserve(reserve.into()),
             Operation::Settle(settle) => {
                 EntryContent::Settle { lift_id: settle.lift_id, outcome: settle.outcome.into() }
             }
@@ -177,7 +259,9 @@ impl LogEntry {
 }
 
 fn describe_document(document: Document, side: Side, firms: &Sides<Firm>, held: bool) -> EntryContent {
-    let (issuer, number, value_date) = (firms[side].name.clone(), document.number.clone(), document.get_date());
+    let (issuer, number, date) =
+        (firms[side].name.clone(), document.number.clone(), document.get_date().map(to_civil_date));
+    let creditor = firms[document.get_creditor(side).unwrap_or(side)].name.clone();
     match document.body {
         DocumentBody::Open { .. } | DocumentBody::Limit(_) | DocumentBody::Amend(_) => {
             let changes = Box::new(SettingChanges::from_iter(document.get_settings()));
@@ -187,8 +271,8 @@ fn describe_document(document: Document, side: Side, firms: &Sides<Firm>, held: 
                 _ => EntryContent::Limit { issuer, note: find_note_text(&document).map(Into::into), changes },
             }
         }
-        DocumentBody::Invoice { amount, issue_date, due_date } => {
-            let (issue_date, due_date) = (issue_date.map(to_civil_date), due_date.map(to_civil_date));
+        DocumentBody::Invoice { amount, due_date, .. } | DocumentBody::ImportedInvoice { amount, due_date, .. } => {
+            let (issue_date, due_date) = (date, due_date.map(to_civil_date));
             EntryContent::Invoice { number, amount, creditor: issuer, issue_date, due_date, held }
         }
         DocumentBody::CreditNote { amount, invoice, .. } => {
@@ -196,9 +280,9 @@ fn describe_document(document: Document, side: Side, firms: &Sides<Firm>, held: 
         }
         DocumentBody::Payment { amount, invoices, announcement }
         | DocumentBody::DatedPayment { amount, invoices, announcement, .. }
-        | DocumentBody::Transfer { amount, invoices, announcement, .. } => {
-            let value_date = value_date.map(to_civil_date);
-            EntryContent::Payment { number, amount, creditor: issuer, invoices, announcement, value_date }
+        | DocumentBody::Transfer { amount, invoices, announcement, .. }
+        | DocumentBody::BankPayment { amount, invoices, announcement, .. } => {
+            EntryContent::Payment { number, amount, creditor: issuer, invoices, announcement, value_date: date }
         }
         DocumentBody::Hold { amount, reason, invoices } => {
             let debtor = firms[reason.get_creditor(side).get_opposite()].name.clone();
@@ -209,6 +293,31 @@ fn describe_document(document: Document, side: Side, firms: &Sides<Firm>, held: 
             EntryContent::Release { number: announcement, debtor: firms[side.get_opposite()].name.clone() }
         }
         DocumentBody::Close => EntryContent::Close { issuer },
-        _ => EntryContent::Other,
+        DocumentBody::Finalize => EntryContent::Finalize { issuer },
+        DocumentBody::Source { source, posted_through } => {
+            EntryContent::Source { creditor, source, posted_through: posted_through.map(to_civil_date) }
+        }
+        DocumentBody::PostedThrough { day, .. } => {
+            EntryContent::PostedThrough { creditor, posted_through: to_civil_date(day) }
+        }
+        DocumentBody::Statement(part) => EntryContent::Statement {
+            issuer,
+            creditor,
+            posted_through: to_civil_date(part.header.posted_through),
+            set_offs_through: part.header.set_offs_through,
+            amount: part.total,
+            credit: part.header.credit,
+            row_count: part.row_count,
+            is_last_part: part.is_last_part(),
+        },
+        DocumentBody::PendingCredit(PendingCredit { amount, day, invoices, origin, .. }) => {
+            EntryContent::PendingCredit { number, amount, issuer, creditor, day: to_civil_date(day), invoices, origin }
+        }
+        DocumentBody::Dismissal => EntryContent::Dismissal { number, issuer },
+        DocumentBody::Cap { invoice, open, .. } => EntryContent::Cap { issuer, creditor, invoice, amount: open },
+        DocumentBody::Exclude { invoice, exclusion } => EntryContent::Exclusion { creditor, invoice, exclusion },
+        DocumentBody::ApproveIncrease { invoice, amount } => {
+            EntryContent::IncreaseApproval { debtor: issuer, invoice, amount }
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::io::Write;
 use rusqlite::{Row, params};
 use sinbrook_protocol::{Amount, Date, LinkId};
 
-use super::database::{Direction, ItemKind};
+use super::database::{Direction, MovementKind};
 use super::notices::NoticeRow;
 use super::period::{MICROSECONDS_PER_DAY, Period};
 use super::snapshot::{Snapshot, Trustline};
@@ -17,10 +17,14 @@ use crate::sql::query_rows;
 const SALES_ACCOUNT: &str = "income:sales";
 const PURCHASES_ACCOUNT: &str = "expenses:purchases";
 const BANK_ACCOUNT: &str = "assets:bank";
-/// The two edges of a lift cancel on this account.
+/// The two edges of a lift cancel on this account, once both are final.
 const SET_OFF_ACCOUNT: &str = "assets:set-offs";
+/// A statement of open amounts does not say whether a payment or a credit note has changed an invoice.
+const ADJUSTMENT_ACCOUNT: &str = "assets:adjustments";
+/// A pending credit changes no balance, so both of its postings are on memorandum accounts.
+const PENDING_ACCOUNTS: [&str; 2] = ["memo:pending-credits", "memo:pending-credits-offset"];
 
-/// The documents of a period, and the net amount that lifts cancelled on each trustline and day.
+/// The documents, adjustments and pending credits of a period, and the net final set-offs of each trustline and day.
 /// The parameters are the first and the last date, and the length of a day.
 const POSTINGS: &str = "
     WITH period_items AS NOT MATERIALIZED (
@@ -29,14 +33,19 @@ const POSTINGS: &str = "
     UNION ALL
     SELECT date, id >> 40, 3, 0, 0, sum(iif(direction = 0, amount, -amount)), '' FROM period_items
     WHERE kind = 3 GROUP BY 1, 2
+    UNION ALL
+    SELECT booked_at / ?3, entry_id >> 40, kind, direction, position, amount, number FROM events
+    WHERE +kind IN (4, 10, 11) AND booked_at / ?3 BETWEEN ?1 AND ?2
     ORDER BY 1, 2, 3, 4, 5";
 
 /// The link, the lift id and the change of the balance of each edge that was open at the end of date `?1`, while
-/// the lift's other edge was committed. `?2` has the edges that are still open, in JSON. `?3` is the length of a day.
+/// the lift's other edge was final. `?2` has the edges that are still open, in JSON. `?3` is the length of a day.
 const AWAITED_EDGES: &str = "
     SELECT link, number, iif(direction = 0, -amount, amount) AS change FROM (
         SELECT id >> 40 AS link, number, direction, amount FROM items
         WHERE kind = 3 AND booked_at / ?3 > ?1
+        UNION ALL SELECT entry_id >> 40, number, direction, iif(kind = 7, amount, -amount) FROM events
+        WHERE kind IN (7, 8) AND booked_at / ?3 > ?1
         UNION ALL SELECT id >> 40, number, direction, amount FROM aborted_edges WHERE booked_at / ?3 > ?1
         UNION ALL SELECT value ->> 0, value ->> 1, value ->> 2, value ->> 3 FROM json_each(?2))
     WHERE (number, change) IN (
@@ -49,7 +58,7 @@ const AWAITED_EDGES: &str = "
 struct TransactionKey {
     date: Date,
     link: LinkId,
-    kind: ItemKind,
+    kind: MovementKind,
     direction: Direction,
 }
 
@@ -74,8 +83,10 @@ pub fn write_journal(
     while let Some(first_row) = next_row {
         let key = TransactionKey::from_row(first_row)?;
         let (trustline, name) = (&snapshot.trustlines[key.link.get_index()], &names[key.link.get_index()]);
-        let (account, commodity) = (format_account(trustline, name), format_commodity(trustline));
         let ((description, balancing_account), mut total) = (key.describe(), Amount::ZERO);
+        let is_pending = balancing_account == PENDING_ACCOUNTS[1];
+        let account = if is_pending { PENDING_ACCOUNTS[0].into() } else { format_account(trustline, name) };
+        let commodity = format_commodity(trustline);
         writeln!(output, "\n{} {description} {name}", to_civil_date(key.date))?;
         while let Some(row) = next_row
             && TransactionKey::from_row(row)? == key
@@ -99,7 +110,7 @@ pub(super) fn list_accrued_edges(
 ) -> Result<Vec<(LinkId, String, Amount)>, ReportError> {
     let open_edges = Vec::from_iter(snapshot.trustlines.iter().flat_map(|trustline| {
         trustline.record.state.reservations.iter().map(|open| {
-            let direction = trustline.get_direction(open.debtor.get_opposite());
+            let direction = trustline.get_direction(open.get_upstream());
             (trustline.link.0, open.reserve.lift_id.to_string(), direction as u8, open.reserve.amount.0)
         })
     }));
@@ -144,7 +155,8 @@ fn write_declarations(
 ) -> std::io::Result<()> {
     writeln!(output, "; Sinbrook journal, {period}\n\ndecimal-mark .")?;
     let opened = snapshot.trustlines.iter().zip(names).filter(|(_, name)| !name.is_empty());
-    let fixed_accounts = [BANK_ACCOUNT, SET_OFF_ACCOUNT, PURCHASES_ACCOUNT, SALES_ACCOUNT].map(String::from);
+    let fixed_accounts = [ADJUSTMENT_ACCOUNT, BANK_ACCOUNT, SET_OFF_ACCOUNT, PURCHASES_ACCOUNT, SALES_ACCOUNT];
+    let fixed_accounts = fixed_accounts.into_iter().chain(PENDING_ACCOUNTS).map(String::from);
     let mut accounts = opened.map(|(trustline, name)| format_account(trustline, name)).chain(fixed_accounts);
     accounts.try_for_each(|account| writeln!(output, "account {account}"))
 }
@@ -157,24 +169,33 @@ impl TransactionKey {
     /// Returns the change of the trustline's balance and the escaped number in a row of [`POSTINGS`].
     fn read_posting(self, snapshot: &Snapshot, row: &Row<'_>) -> rusqlite::Result<(Amount, String)> {
         let number = match self.kind {
-            ItemKind::Lift => NoticeRow::read(&snapshot.connection, self.link, self.date)?.format_number(snapshot),
+            MovementKind::SetOff => {
+                NoticeRow::read(&snapshot.connection, self.link, self.date)?.format_number(snapshot)
+            }
             _ => escape_text(row.get_ref(6)?.as_str()?),
         };
         let amount = Amount(row.get(5)?);
-        let is_increase = (self.kind == ItemKind::Invoice) == (self.direction == Direction::Receivable);
-        Ok((if is_increase { amount } else { -amount }, number))
+        let change = match self.kind {
+            MovementKind::PendingCredit => -amount,
+            MovementKind::PendingCreditEnded => amount,
+            kind => kind.get_debt_change(amount),
+        };
+        Ok((self.direction.to_balance(change), number))
     }
 
     /// Returns the start of the description and the balancing account.
     fn describe(self) -> (&'static str, &'static str) {
         match (self.kind, self.direction) {
-            (ItemKind::Invoice, Direction::Receivable) => ("Invoices to", SALES_ACCOUNT),
-            (ItemKind::Invoice, Direction::Payable) => ("Invoices from", PURCHASES_ACCOUNT),
-            (ItemKind::CreditNote, Direction::Receivable) => ("Credit notes to", SALES_ACCOUNT),
-            (ItemKind::CreditNote, Direction::Payable) => ("Credit notes from", PURCHASES_ACCOUNT),
-            (ItemKind::Payment, Direction::Receivable) => ("Payments from", BANK_ACCOUNT),
-            (ItemKind::Payment, Direction::Payable) => ("Payments to", BANK_ACCOUNT),
-            (ItemKind::Lift, _) => ("Set-offs with", SET_OFF_ACCOUNT),
+            (MovementKind::Invoice, Direction::Receivable) => ("Invoices to", SALES_ACCOUNT),
+            (MovementKind::Invoice, Direction::Payable) => ("Invoices from", PURCHASES_ACCOUNT),
+            (MovementKind::CreditNote, Direction::Receivable) => ("Credit notes to", SALES_ACCOUNT),
+            (MovementKind::CreditNote, Direction::Payable) => ("Credit notes from", PURCHASES_ACCOUNT),
+            (MovementKind::Payment, Direction::Receivable) => ("Payments from", BANK_ACCOUNT),
+            (MovementKind::Payment, Direction::Payable) => ("Payments to", BANK_ACCOUNT),
+            (MovementKind::Adjustment, _) => ("Adjustments with", ADJUSTMENT_ACCOUNT),
+            (MovementKind::PendingCredit, _) => ("Pending credits with", PENDING_ACCOUNTS[1]),
+            (MovementKind::PendingCreditEnded, _) => ("Ended pending credits with", PENDING_ACCOUNTS[1]),
+            _ => ("Set-offs with", SET_OFF_ACCOUNT),
         }
     }
 }

@@ -1,5 +1,7 @@
 //! The lists of invoices, of credit notes and payments, and of open holds, newest first.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
 
 use jiff::{Timestamp, civil};
@@ -9,6 +11,7 @@ use sinbrook_protocol::{Amount, Time, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
 
 use super::ReportError;
+use super::accounts::DebtPart;
 use super::cursor::{Cursor, build_page};
 use super::database::{Direction, EntryId, InvoiceStatus, Item, ItemKind};
 use super::page_scan::{Criteria, PageScan};
@@ -26,7 +29,7 @@ pub struct Filter {
     pub trustline_id: Option<TrustlineId>,
     /// Only the peers' debts, or only this firm's.
     #[param(inline)]
-    direction: Option<Direction>,
+    pub(super) direction: Option<Direction>,
     /// A part of the number or of the peer's name or account code, in either letter case.
     #[serde(default)]
     #[param(value_type = Option<String>, required = false)]
@@ -58,7 +61,7 @@ pub(super) enum StatusFilter {
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct CreditFilter {
-    /// Only credit notes, only payments, or only set-offs on account.
+    /// Only credit notes, only payments, only set-offs on account, or only the credit of statements of open amounts.
     #[param(inline)]
     kind: Option<CreditKind>,
 }
@@ -69,6 +72,7 @@ enum CreditKind {
     CreditNote,
     Payment,
     SetOff,
+    StatedCredit,
 }
 
 /// The filter that only the list of holds has.
@@ -109,10 +113,15 @@ pub struct ListedInvoice {
     /// The part of the remainder that is held or awaits approval.
     #[schema(value_type = String)]
     held_amount: Amount,
+    /// The part of the remainder that provisional set-offs would pay if they became final now. Do not pay it by transfer.
+    #[schema(value_type = String)]
+    provisional: Amount,
+    /// The further parts of the remainder that no set-off may pay, apart from set-off terms.
+    causes: Vec<DebtPart>,
     status: InvoiceStatus,
 }
 
-/// A saved credit note or payment, or a lift that a payment overtook, while a part of it is unapplied.
+/// A saved credit note or payment, or a set-off or a stated credit while a part of it is unapplied.
 #[derive(Serialize, ToSchema)]
 pub struct ListedCredit {
     #[serde(flatten)]
@@ -198,9 +207,16 @@ pub fn list_invoices(
         Some(StatusFilter::Credited) => (Credited, Credited),
     };
     let scan = filter.start_scan(snapshot, first_status as i64..=last_status as i64, cursor, limit)?;
+    let mut covered_amounts = BTreeMap::new();
     load_page(scan.find_documents()?, limit, |id| {
         let item = Item::read(&snapshot.connection, id)?;
+        let covered = match covered_amounts.entry(id.get_link()) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(snapshot.get_trustline(id).read_covered_amounts(snapshot)?),
+        };
         Ok(ListedInvoice {
+            provisional: covered.get(&id.get_sequence()).copied().unwrap_or_default(),
+            causes: item.causes.iter().map(|&part| part.into()).collect(),
             issue_date: item.issue_date.map(to_civil_date),
             due_date: item.due_date.map(to_civil_date),
             remainder: item.remainder,
@@ -220,10 +236,11 @@ pub fn list_credits(
     limit: usize,
 ) -> Result<Page<ListedCredit>, ReportError> {
     let kinds = match credit_filter.kind {
-        None => [ItemKind::CreditNote, ItemKind::Lift],
+        None => [ItemKind::CreditNote, ItemKind::StatedCredit],
         Some(CreditKind::CreditNote) => [ItemKind::CreditNote; 2],
         Some(CreditKind::Payment) => [ItemKind::Payment; 2],
         Some(CreditKind::SetOff) => [ItemKind::Lift; 2],
+        Some(CreditKind::StatedCredit) => [ItemKind::StatedCredit; 2],
     };
     let [first_status, last_status] = kinds.map(ItemKind::get_credit_status);
     let scan = filter.start_scan(snapshot, first_status..=last_status, cursor, limit)?;
@@ -233,6 +250,7 @@ pub fn list_credits(
             kind: match item.kind {
                 ItemKind::Payment => CreditKind::Payment,
                 ItemKind::Lift => CreditKind::SetOff,
+                ItemKind::StatedCredit => CreditKind::StatedCredit,
                 ItemKind::CreditNote | ItemKind::Invoice => CreditKind::CreditNote,
             },
             date: item.issue_date.map(to_civil_date),
@@ -257,20 +275,20 @@ pub fn list_holds(
         let invoices = query_rows(&snapshot.connection, sql, [id.0], |row| row.get(0))?;
         let sql =
             "SELECT booked_at, direction, number, amount, is_payment, is_own, original_amount FROM holds WHERE id = ?";
-        query_row(&snapshot.connection, sql, [id.0], |row| {
+        Ok(query_row(&snapshot.connection, sql, [id.0], |row| {
             let (booked_at, amount) = (Time(row.get(0)?), Amount(row.get(3)?));
             let document = ListedDocument::new(snapshot, id, booked_at, row.get(1)?, row.get(2)?, amount);
             let reason = if row.get(4)? { HoldReason::Payment } else { HoldReason::Dispute };
             Ok(ListedHold { document, reason, is_own: row.get(5)?, invoices, original_amount: Amount(row.get(6)?) })
-        })
+        })?)
     })
 }
 
 fn load_page<T>(
     keys: Vec<Cursor>,
     limit: usize,
-    read_item: impl Fn(EntryId) -> rusqlite::Result<T>,
+    mut read_item: impl FnMut(EntryId) -> Result<T, ReportError>,
 ) -> Result<Page<T>, ReportError> {
     let rows = keys.into_iter().map(|key| Ok((key, read_item(EntryId(key.1))?)));
-    Ok(build_page(rows.collect::<rusqlite::Result<_>>()?, limit))
+    Ok(build_page(rows.collect::<Result<_, ReportError>>()?, limit))
 }

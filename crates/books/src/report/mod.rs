@@ -3,6 +3,8 @@
 //! All of it derives from the ledger's confirmed entries, in a second database that can be deleted at any time.
 //! Nothing here runs on the commit path. `docs/statements.md` is the manual.
 
+pub mod accounts;
+pub mod adjustments;
 pub mod attention;
 pub mod awaited;
 pub mod cleared;
@@ -25,6 +27,7 @@ pub mod notices;
 mod page_scan;
 mod period;
 mod projection;
+mod provisional;
 mod search;
 pub mod settings;
 mod snapshot;

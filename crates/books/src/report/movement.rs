@@ -9,28 +9,35 @@ use sinbrook_protocol::ledger::{Side, Sides};
 use sinbrook_protocol::{Amount, LinkId, PublicKey, Time, TrustlineId};
 use utoipa::ToSchema;
 
-use super::database::{Direction, EntryId, Item, MovementKind, SET_OFF_ALLOCATIONS};
+use super::database::{Direction, EntryId, Item, ItemKind, MovementKind, SET_OFF_ALLOCATIONS};
 use super::firms::Firm;
+use super::notices::NoticeRow;
 use super::period::Period;
 use super::snapshot::Snapshot;
 use super::{FirmHistory, ReportError};
 use crate::calendar::to_timestamp;
+use crate::sql::query_row;
 
-/// Every invoice and allocation, with the same parameters. An entry's own movement precedes those that it caused.
+/// Every invoice, allocation and event, with the same parameters. An entry's own movement precedes those that it caused.
+/// The source of an event is its negated position.
 const ALL_MOVEMENTS: &str = "
     SELECT * FROM (
         SELECT id AS entry_id, id AS source_id, booked_at, NULL AS item_id, NULL, NULL FROM items
         WHERE id BETWEEN ?1 AND ?2 AND +booked_at BETWEEN ?3 AND ?4 AND kind = 0
         UNION ALL
         SELECT entry_id, source_id, booked_at, item_id, amount, remainder FROM allocations
+        WHERE entry_id BETWEEN ?1 AND ?2 AND booked_at BETWEEN ?3 AND ?4
+        UNION ALL
+        SELECT entry_id, -position, booked_at, NULL, NULL, NULL FROM events
         WHERE entry_id BETWEEN ?1 AND ?2 AND booked_at BETWEEN ?3 AND ?4)
-    ORDER BY entry_id, source_id != entry_id, source_id = 0, source_id, item_id";
+    ORDER BY entry_id, source_id != entry_id, source_id < 0, source_id = 0, abs(source_id), item_id";
 
 /// One event on one trustline.
 #[derive(Debug, Serialize, ToSchema)]
 pub(super) struct Movement {
     pub kind: MovementKind,
-    /// The document's number or the lift's id, which the lift's two edges share. It is empty for a bilateral set-off.
+    /// The number of the document or of the adjusted invoice, or the lift's id, which the lift's two edges share. A set-off
+    /// that was provisional has the number of its notice. It is empty for a bilateral set-off.
     pub reference: String,
     #[schema(value_type = String)]
     pub trustline_id: TrustlineId,
@@ -54,6 +61,16 @@ pub(super) struct Movement {
     /// The part of a credit that paid nothing and carries forward.
     #[schema(value_type = String)]
     pub unapplied: Amount,
+    /// The number of the notice that has a set-off.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub notice: Option<String>,
+    /// The set-off makes provisional lifts final, so the balance has it already.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub was_provisional: bool,
+    /// What is open of an adjusted invoice afterwards. It is negative for a credit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub remainder: Option<Amount>,
     #[serde(skip)]
     pub direction: Direction,
 }
@@ -98,11 +115,12 @@ pub(super) struct MovementReader<'a> {
 }
 
 impl MovementReader<'_> {
-    /// Returns the movements of one entry.
+    /// Returns the movements of one entry, without provisional ones.
     pub(super) fn read_entry(&self, id: EntryId) -> Result<Vec<Movement>, ReportError> {
         let mut movements = Vec::new();
         self.visit_movements(ALL_MOVEMENTS, [id.0, id.0, i64::MIN, i64::MAX], |movement| {
-            movements.push(movement);
+            let is_provisional = matches!(movement.kind, MovementKind::ProvisionalSetOff | MovementKind::Restore);
+            movements.extend((!is_provisional).then_some(movement));
             Ok(())
         })?;
         Ok(movements)
@@ -154,15 +172,27 @@ impl MovementReader<'_> {
 
     fn start_movement(&self, entry: EntryId, source: EntryId, booked_at: Time) -> rusqlite::Result<Movement> {
         let trustline = self.snapshot.get_trustline(entry);
-        let (kind, reference, direction, amount) = if source == EntryId::BILATERAL {
-            let direction = trustline.get_direction(Side::Sequencer);
-            (MovementKind::BilateralSetOff, String::new(), direction, Amount::ZERO)
-        } else {
-            match Item::read(&self.snapshot.connection, source)? {
-                item if source == entry => (item.kind.into(), item.number, item.direction, item.amount),
-                item => (MovementKind::CarriedCredit, item.number, item.direction, Amount::ZERO),
+        let (connection, mut was_provisional, mut remainder) = (&self.snapshot.connection, false, None);
+        let (kind, reference, direction, amount) = match source.0 {
+            0 => (MovementKind::BilateralSetOff, String::new(), trustline.get_direction(Side::Sequencer), Amount::ZERO),
+            ..0 => {
+                let sql = "SELECT kind, number, direction, amount, remainder FROM events WHERE position = ?";
+                query_row(connection, sql, [-source.0], |row| {
+                    remainder = row.get::<_, Option<i64>>(4)?.map(Amount);
+                    Ok((row.get(0)?, row.get(1)?, row.get(2)?, Amount(row.get(3)?)))
+                })?
             }
+            _ => match Item::read(connection, source)? {
+                item if source == entry && item.kind != ItemKind::StatedCredit => {
+                    was_provisional = item.was_provisional;
+                    (item.kind.into(), item.number, item.direction, item.amount)
+                }
+                item => (MovementKind::CarriedCredit, item.number, item.direction, Amount::ZERO),
+            },
         };
+        let has_notice = matches!(kind, MovementKind::SetOff | MovementKind::BilateralSetOff);
+        let notice =
+            has_notice.then(|| NoticeRow::read(connection, trustline.link, booked_at.get_date())).transpose()?;
         let (firms, side) = (self.get_firms(entry), trustline.get_creditor_side(direction));
         Ok(Movement {
             kind,
@@ -178,6 +208,9 @@ impl MovementReader<'_> {
             balance: None,
             allocations: Vec::new(),
             unapplied: Amount::ZERO,
+            notice: notice.map(|notice| notice.format_number(self.snapshot)),
+            was_provisional,
+            remainder,
             direction,
         })
     }

@@ -65,10 +65,10 @@ impl<'a> PageScan<'a> {
         } else {
             self.scan_ids(first_id, last_id.min(self.cursor.1))?;
         }
-        if self.criteria.states.contains(&ItemKind::Lift.get_credit_status()) {
+        if *self.criteria.states.end() >= ItemKind::Lift.get_credit_status() {
             // These are no documents, so the time 0 puts them after all of those.
-            let sql = "SELECT 0, id, direction, status, number FROM items INDEXED BY unapplied_lifts
-                       WHERE kind = 3 AND remainder > 0 ORDER BY id DESC";
+            let sql = "SELECT 0, id, direction, status, number FROM items INDEXED BY unapplied_credits
+                       WHERE kind >= 3 AND remainder > 0 ORDER BY id DESC";
             self.merge_rows(sql, [])?;
         }
         Ok(self.keys)

@@ -14,6 +14,9 @@ pub struct SetOffControl {
     pub after_due_date: bool,
     /// No invoice is set off until this many hours after it was saved.
     pub delay_hours: u16,
+    /// Lifts stay provisional until the cut-off, so that better loops can replace them. Only a trustline has this term.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub corrections: Option<bool>,
 }
 
 /// The fields that a firm sets. The others are omitted.
@@ -38,6 +41,10 @@ pub struct SettingChanges {
     pub after_due_date: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub delay_hours: Option<u16>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub corrections: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub payment_run: Option<bool>,
     /// The terms with which the firm accepts the set-off clause.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub consent: Option<SetOffControl>,
@@ -52,7 +59,7 @@ pub fn deserialize_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
 
 impl From<SetOffTerms> for SetOffControl {
     fn from(SetOffTerms { is_enabled, after_due_date, delay_hours }: SetOffTerms) -> Self {
-        Self { enabled: is_enabled, after_due_date, delay_hours }
+        Self { enabled: is_enabled, after_due_date, delay_hours, corrections: None }
     }
 }
 
@@ -70,7 +77,8 @@ impl FromIterator<Setting> for SettingChanges {
                 Setting::AfterDueDate(is_set) => changes.after_due_date = Some(is_set),
                 Setting::DelayHours(hours) => changes.delay_hours = Some(hours),
                 Setting::Consent { terms, .. } => changes.consent = Some(terms.into()),
-                Setting::Corrections(_) | Setting::PaymentRun(_) => {}
+                Setting::Corrections(is_allowed) => changes.corrections = Some(is_allowed),
+                Setting::PaymentRun(is_used) => changes.payment_run = Some(is_used),
                 _ => {}
             }
         }

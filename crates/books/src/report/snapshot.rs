@@ -6,7 +6,7 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::ledger::{DocumentKey, DocumentKind, DocumentRecord, Profile, Side};
 use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord};
-use sinbrook_protocol::{LinkId, PublicKey, TrustlineId};
+use sinbrook_protocol::{LinkId, PublicKey, Time, TrustlineId};
 use utoipa::ToSchema;
 
 use super::database::{Direction, EntryId};
@@ -22,6 +22,8 @@ pub struct Trustline {
     pub(crate) side: Side,
     pub(crate) record: TrustlineRecord,
     pub(crate) account_code: Option<String>,
+    /// The books have a set-off of the provisional amount at this time, as the entry after the log's last one.
+    pub(super) assumed_final_at: Option<Time>,
 }
 
 /// The other firm of a listed item.
@@ -42,7 +44,7 @@ pub struct Snapshot {
     pub(super) own_key: PublicKey,
     /// The number of times that the books had been deleted, which identifies the file that `connection` reads.
     pub(super) generation: u64,
-    /// Indexed by link. A snapshot of [some links](super::Projection::catch_up) has only those, in their order.
+    /// Indexed by link.
     pub trustlines: Vec<Trustline>,
 }
 
@@ -52,19 +54,15 @@ impl Trustline {
         records.into_iter().zip(0..).map(|(record, index)| Self::from_record(own_key, LinkId(index), record)).collect()
     }
 
-    pub(super) fn from_record(own_key: PublicKey, link: LinkId, record: TrustlineRecord) -> Self {
+    fn from_record(own_key: PublicKey, link: LinkId, record: TrustlineRecord) -> Self {
         Self {
             link,
             id: TrustlineId::from_keys(own_key, record.peer_key),
             side: Side::from_keys(own_key, record.peer_key),
             record,
             account_code: None,
+            assumed_final_at: None,
         }
-    }
-
-    /// Returns the index of `link` among `trustlines`, which are ordered by link.
-    pub(super) fn find_index(trustlines: &[Self], link: LinkId) -> Option<usize> {
-        trustlines.binary_search_by_key(&link, |trustline| trustline.link).ok()
     }
 
     /// Gives each of `trustlines` its code in this firm's accounting system.

@@ -6,7 +6,8 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use sinbrook_books::report::{Direction, PeerReference};
 use sinbrook_protocol::identity::LiftId;
-use sinbrook_protocol::lift::{self, ReservationStatus};
+use sinbrook_protocol::ledger;
+use sinbrook_protocol::lift::ReservationStatus;
 use sinbrook_protocol::{Amount, Node, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -32,6 +33,10 @@ struct ReservationItem {
     #[serde(flatten)]
     peer: PeerReference,
     direction: Direction,
+    /// A commit takes back a provisional amount of that debt, and so raises it.
+    is_restore: bool,
+    /// The lift is cancelled and awaits an absent firm. Its amount is free again, but it can still commit late.
+    is_unlocked: bool,
     #[schema(value_type = String)]
     amount: Amount,
     #[schema(value_type = String, format = DateTime)]
@@ -72,15 +77,15 @@ async fn list_reservations(
 
 fn describe_reservation(node: &Node, contacts: &Contacts, status: ReservationStatus) -> Option<ReservationItem> {
     let (trustline, awaited) = (node.get_trustline(status.link), node.get_trustline(status.awaited_link));
+    let reservation = trustline.record.state.find_reservation(status.lift_id)?;
     Some(ReservationItem {
         lift_id: status.lift_id,
         peer: build_peer_reference(&trustline, contacts),
-        direction: match status.direction {
-            lift::Direction::Upstream => Direction::Payable,
-            lift::Direction::Downstream => Direction::Receivable,
-        },
+        direction: if reservation.debtor == trustline.side { Direction::Payable } else { Direction::Receivable },
+        is_restore: reservation.reserve.direction == ledger::Direction::Restore,
+        is_unlocked: reservation.is_unlocked,
         amount: status.amount,
-        reserved_at: to_timestamp(trustline.record.state.find_reservation(status.lift_id)?.booked_at),
+        reserved_at: to_timestamp(reservation.booked_at),
         age_seconds: status.age.as_secs(),
         awaited_trustline_id: awaited.id,
         awaited_peer_name: awaited.get_peer_name().into(),

@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
+use sinbrook_protocol::ledger::AccountSummary;
 use sinbrook_protocol::node::{self, TrustlineView};
 use sinbrook_protocol::{Amount, Node, PublicKey, Signer};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::totals::{Totals, TotalsContext};
+use super::totals::Totals;
 use super::{ApiError, AppState, Json};
+use crate::contacts::Contacts;
 
 /// The node's identity, totals and counters.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -56,8 +58,39 @@ pub struct Status {
     #[schema(value_type = String)]
     #[serde(deserialize_with = "Amount::deserialize_total")]
     pub lifted_amount: Amount,
+    /// How much of this firm's receivables was set off although it was paid otherwise, as far as the logs show.
+    #[serde(default)]
+    #[schema(required)]
+    pub receivable_set_offs: SetOffShare,
+    /// The same for its payables.
+    #[serde(default)]
+    #[schema(required)]
+    pub payable_set_offs: SetOffShare,
     /// The counters since the process started.
     pub statistics: Statistics,
+}
+
+/// The final set-offs of one direction, over all trustlines.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct SetOffShare {
+    /// What they have paid of invoices.
+    #[schema(value_type = String)]
+    #[serde(deserialize_with = "Amount::deserialize_total")]
+    pub set_off: Amount,
+    /// The part that fell on invoices which a transfer or a credit note had paid.
+    #[schema(value_type = String)]
+    #[serde(deserialize_with = "Amount::deserialize_total")]
+    pub paid_twice: Amount,
+    /// That part in percent.
+    pub paid_twice_percent: f64,
+}
+
+impl SetOffShare {
+    fn add_account(&mut self, account: AccountSummary) {
+        self.set_off.0 = self.set_off.0.saturating_add(account.set_off_amount.0);
+        self.paid_twice.0 = self.paid_twice.0.saturating_add(account.paid_set_off_amount.0);
+        self.paid_twice_percent = (1e4 * self.paid_twice.0 as f64 / self.set_off.0.max(1) as f64).round() / 100.0;
+    }
 }
 
 /// The counters of one run of a node.
@@ -108,7 +141,8 @@ impl From<&node::Statistics> for Statistics {
 }
 
 impl Status {
-    fn new(state: &AppState, context: &TotalsContext, node: &Node) -> Self {
+    fn new(state: &AppState, node: &Node) -> Self {
+        let contacts = &state.contacts.get();
         let reservations = node.list_reservations(state.engine.read_time());
         let mut status = Self {
             name: state.config.name.clone(),
@@ -128,22 +162,27 @@ impl Status {
             oldest_reservation_ms: reservations.first().map(|oldest| oldest.age.as_millis() as u64),
             totals: Totals::default(),
             lifted_amount: Amount::ZERO,
+            receivable_set_offs: SetOffShare::default(),
+            payable_set_offs: SetOffShare::default(),
             statistics: node.get_statistics().into(),
         };
         for link in node.iter_links() {
             let trustline = node.get_trustline(link);
-            status.add_trustline(&trustline, context);
+            status.add_trustline(&trustline, contacts);
             if node.find_other_currency(link).is_none() {
-                status.totals.add_totals(context.compute_totals(node, link));
-                status.lifted_amount += trustline.record.state.lifted_amount;
+                status.totals.add_totals(Totals::new(node, link, contacts));
+                let ledger = &trustline.record.state;
+                status.lifted_amount += ledger.lifted_amount;
+                status.receivable_set_offs.add_account(ledger.get_account(trustline.side));
+                status.payable_set_offs.add_account(ledger.get_account(trustline.side.get_opposite()));
             }
         }
         status
     }
 
-    fn add_trustline(&mut self, trustline: &TrustlineView<'_>, context: &TotalsContext) {
+    fn add_trustline(&mut self, trustline: &TrustlineView<'_>, contacts: &Contacts) {
         let state = &trustline.record.state;
-        if context.contacts.write_offs.contains_key(&trustline.id) {
+        if contacts.write_offs.contains_key(&trustline.id) {
             self.written_off_count += 1;
         } else {
             self.trustline_count += 1;
@@ -168,8 +207,7 @@ pub(super) fn build_health_router() -> OpenApiRouter<AppState> {
 /// Show the node's totals and counters
 #[utoipa::path(get, path = "/v1/status", tag = "node", responses((status = 200, body = Status)))]
 pub(super) async fn get_status(State(state): State<AppState>) -> Result<Json<Status>, ApiError> {
-    let context = TotalsContext::read(&state).await?;
-    Ok(Json(state.engine.clone().read(move |node| Status::new(&state, &context, node)).await))
+    Ok(Json(state.engine.clone().read(move |node| Status::new(&state, node)).await))
 }
 
 #[derive(Serialize, ToSchema)]

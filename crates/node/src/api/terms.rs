@@ -3,7 +3,7 @@
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use sinbrook_books::report::settings::deserialize_present;
-use sinbrook_protocol::ledger::{Document, DocumentBody, SET_OFF_CLAUSE_VERSION, SetOffTerms, Setting, Terms};
+use sinbrook_protocol::ledger::{Document, DocumentBody, SET_OFF_CLAUSE_VERSION, SetOffTerms, Setting, Side, Terms};
 use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
 use tokio::sync::oneshot;
 use utoipa::ToSchema;
@@ -40,6 +40,20 @@ pub struct SetOffChange {
     pub after_due_date: Option<bool>,
     /// No invoice is set off until this many hours after it was saved.
     pub delay_hours: Option<u16>,
+}
+
+/// New set-off terms of one trustline. An omitted field stays as it is.
+#[derive(Clone, Copy, Debug, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct TrustlineSetOffChange {
+    /// Whether anything is set off.
+    enabled: Option<bool>,
+    /// No invoice is set off before its due date.
+    after_due_date: Option<bool>,
+    /// No invoice is set off until this many hours after it was saved.
+    delay_hours: Option<u16>,
+    /// Lifts stay provisional until the cut-off. If either firm switches this off, they are final at once.
+    corrections: Option<bool>,
 }
 
 impl SetOffChange {
@@ -164,6 +178,7 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
     OpenApiRouter::new()
         .routes(routes!(put_limits))
         .routes(routes!(put_set_off))
+        .routes(routes!(finalize_set_offs))
         .routes(routes!(post_consent))
         .routes(routes!(close_trustline))
         .routes(routes!(reopen_trustline))
@@ -192,13 +207,37 @@ async fn put_limits(
 /// The stricter of the two firms' terms apply in both directions, also to the invoices that are open already. A lift
 /// that has reserved its amount still finishes.
 #[utoipa::path(put, path = "/v1/trustlines/{id}/set-off", tag = "trustlines", params(("id" = String, Path)),
-    request_body = SetOffChange, responses((status = "2XX", description = "As for an invoice", body = Receipt)))]
+    request_body = TrustlineSetOffChange, responses((status = "2XX", description = "As for an invoice", body = Receipt)))]
 async fn put_set_off(
     State(state): State<AppState>,
     Path(id): Path<TrustlineId>,
-    Json(change): Json<SetOffChange>,
+    Json(TrustlineSetOffChange { enabled, after_due_date, delay_hours, corrections }): Json<TrustlineSetOffChange>,
 ) -> Result<Receipt, ApiError> {
-    submit_change(&state, id, move |_, _| build_amendment(change.list_settings())).await
+    let settings = SetOffChange { enabled, after_due_date, delay_hours }.list_settings();
+    let build_body =
+        move |_: &Node, _| build_amendment(settings.into_iter().chain([corrections.map(Setting::Corrections)]));
+    submit_change(&state, id, build_body).await
+}
+
+/// Make the provisional amount a final set-off now
+///
+/// It then pays invoices, and has a notice. What unfinished lifts have reserved of it follows when they end.
+#[utoipa::path(post, path = "/v1/trustlines/{id}/finalize", tag = "trustlines", params(("id" = String, Path)),
+    responses((status = "2XX", description = "As for an invoice", body = Receipt)))]
+async fn finalize_set_offs(State(state): State<AppState>, Path(id): Path<TrustlineId>) -> Result<Receipt, ApiError> {
+    let links = state.links;
+    let build_document = move |node: &Node| {
+        let link = links.find_link(node, id)?;
+        let view = node.get_trustline(link);
+        let is_final =
+            Side::ALL.into_iter().all(|debtor| view.record.state.get_provisional_amount(debtor) == Amount::ZERO);
+        // A repeat is the same document until the log grows.
+        let number = format!("finalize {:.16}", view.record.state.head.hash.to_string());
+        Ok((!is_final).then_some((link, Document { number, body: DocumentBody::Finalize })))
+    };
+    let mut results =
+        state.service.submit_documents(move |node| Vec::from_iter(build_document(node).transpose())).await;
+    results.pop().unwrap_or_else(|| Ok(Receipt::without_effect("nothing is provisional on this trustline")))
 }
 
 /// Record that this firm accepts the set-off clause with the current terms

@@ -1,17 +1,14 @@
 //! What a firm is owed and owes. Each trustline, the status and the metrics take their totals from here.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::ledger::Side;
 use sinbrook_protocol::{Amount, LinkId, Node};
 use utoipa::ToSchema;
 
-use super::{ApiError, AppState};
 use crate::contacts::Contacts;
 
-/// The open invoices and unapplied credits of one trustline, or of all. Opposite invoices count in full until a set-off
-/// has paid them.
+/// The open invoices of one trustline or of all, less the unapplied credits of the same direction. Opposite invoices
+/// count in full until a set-off has paid them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Totals {
     /// What this firm is owed, without what it has written off.
@@ -34,11 +31,14 @@ pub struct Totals {
     #[schema(value_type = String, required)]
     #[serde(default, deserialize_with = "Amount::deserialize_total")]
     pub payable_awaiting_peer: Amount,
-}
-
-/// What the totals need besides the node.
-pub(super) struct TotalsContext {
-    pub contacts: Arc<Contacts>,
+    /// Receivables that lifts have cancelled provisionally. The totals above omit them.
+    #[schema(value_type = String, required)]
+    #[serde(default, deserialize_with = "Amount::deserialize_total")]
+    pub receivable_provisional: Amount,
+    /// The same for payables.
+    #[schema(value_type = String, required)]
+    #[serde(default, deserialize_with = "Amount::deserialize_total")]
+    pub payable_provisional: Amount,
 }
 
 impl Totals {
@@ -50,35 +50,37 @@ impl Totals {
         add_amount(&mut self.written_off, other.written_off);
         add_amount(&mut self.receivable_awaiting_peer, other.receivable_awaiting_peer);
         add_amount(&mut self.payable_awaiting_peer, other.payable_awaiting_peer);
-    }
-}
-
-impl TotalsContext {
-    /// Reads the local settings.
-    pub async fn read(state: &AppState) -> Result<Self, ApiError> {
-        Ok(Self { contacts: state.contacts.get() })
+        add_amount(&mut self.receivable_provisional, other.receivable_provisional);
+        add_amount(&mut self.payable_provisional, other.payable_provisional);
     }
 
     /// Returns the totals of `link`.
-    pub fn compute_totals(&self, node: &Node, link: LinkId) -> Totals {
+    pub(super) fn new(node: &Node, link: LinkId, contacts: &Contacts) -> Self {
         let view = node.get_trustline(link);
-        let split_claims = |creditor: Side| {
-            let claims = view.record.state.get_claims(creditor);
-            let awaited = node.sum_awaited_set_offs(link, creditor.get_opposite());
-            (claims - awaited, awaited)
+        let (state, peer) = (&view.record.state, view.side.get_opposite());
+        // The claims of each side include the credit that it has received. Here a credit lowers its own account instead.
+        let credits: Amount = Side::ALL.into_iter().map(|creditor| state.get_account(creditor).credit).sum();
+        let sum_debt = |debtor: Side| {
+            let deferred = state.get_over_limit_amount(debtor).max(Amount::ZERO);
+            let awaited = node.sum_awaited_set_offs(link, debtor);
+            let debt =
+                state.get_claims(debtor.get_opposite()) - credits - state.get_provisional_amount(debtor) - deferred;
+            (debt - awaited, awaited)
         };
         let [(receivable, receivable_awaiting_peer), (payable, payable_awaiting_peer)] =
-            [view.side, view.side.get_opposite()].map(split_claims);
-        // A set-off of debt that was paid since its reservation leaves a credit.
-        let [receivable, payable] = [(receivable, payable), (payable, receivable)]
-            .map(|(claims, opposite)| claims.max(Amount::ZERO) - opposite.min(Amount::ZERO));
-        let written_off = if self.contacts.write_offs.contains_key(&view.id) { receivable } else { Amount::ZERO };
-        Totals {
+            [peer, view.side].map(sum_debt);
+        // What exceeds the invoices of an account is owed in the other direction.
+        let excess = receivable.min(payable).min(Amount::ZERO);
+        let (receivable, payable) = (receivable - excess, payable - excess);
+        let written_off = if contacts.write_offs.contains_key(&view.id) { receivable } else { Amount::ZERO };
+        Self {
             receivable: receivable - written_off,
             payable,
             written_off,
             receivable_awaiting_peer,
             payable_awaiting_peer,
+            receivable_provisional: state.get_provisional_amount(peer),
+            payable_provisional: state.get_provisional_amount(view.side),
         }
     }
 }

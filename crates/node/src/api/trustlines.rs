@@ -3,6 +3,7 @@
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use sinbrook_books::report::PeerReference;
+use sinbrook_books::report::accounts::DebtAccount;
 use sinbrook_books::report::settings::{SetOffControl, SettingChanges};
 use sinbrook_protocol::ledger::{Document, Party, Side, Terms, TrustlineState};
 use sinbrook_protocol::node::TrustlineView;
@@ -11,10 +12,10 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::clearing_state::{ClearingState, TrustlineClearing};
-use super::totals::{Totals, TotalsContext};
+use super::clearing_state::TrustlineClearing;
+use super::totals::Totals;
 use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query, Search};
-use crate::calendar::to_timestamp;
+use crate::calendar::{read_wall_clock, to_timestamp};
 use crate::contacts::{Block, Contacts, WriteOff};
 use crate::profile::list_pending_changes;
 use crate::transport::ConnectionStatus;
@@ -44,6 +45,22 @@ pub struct Trustline {
     /// Positive if the peer owes this firm.
     #[schema(value_type = String)]
     pub balance: Amount,
+    /// What lifts have taken off `balance`, and a later lift may restore until it is final. Positive if that was the
+    /// peer's debt.
+    #[schema(value_type = String, required)]
+    #[serde(default)]
+    pub provisional: Amount,
+    /// When the oldest part of it becomes final, at the first connection from then on.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub cut_off: Option<jiff::Timestamp>,
+    /// This firm's invoices to the peer, and why they are more than their clearable amount.
+    #[serde(default)]
+    #[schema(required)]
+    pub receivables: DebtAccount,
+    /// The same for the peer's invoices.
+    #[serde(default)]
+    #[schema(required)]
+    pub payables: DebtAccount,
     /// What each firm is owed.
     #[serde(flatten)]
     pub totals: Totals,
@@ -51,6 +68,10 @@ pub struct Trustline {
     #[schema(value_type = String)]
     #[serde(deserialize_with = "Amount::deserialize_total")]
     pub reserved: Amount,
+    /// The sum of the reservations that lock no debt any longer, because their lifts await an absent firm.
+    #[schema(value_type = String, required)]
+    #[serde(default, deserialize_with = "Amount::deserialize_total")]
+    pub unlocked: Amount,
     /// The sum of all committed lifts, in both directions. `/v1/cleared` has the debt that the firm has cleared.
     #[schema(value_type = String)]
     #[serde(deserialize_with = "Amount::deserialize_total")]
@@ -162,8 +183,8 @@ pub struct SetOffConsent {
 }
 
 impl TrustlineSide {
-    fn new(state: &TrustlineState, side: Side, clearing: ClearingState) -> Self {
-        let Party { profile, terms, set_off, consent, is_open, .. } = &state.parties[side];
+    fn new(state: &TrustlineState, side: Side, clearable: Amount) -> Self {
+        let Party { profile, terms, set_off, consent, is_open, forbids_corrections, .. } = &state.parties[side];
         let Terms { granted_limit, accepted_limit, daily_approval_limit } = *terms;
         Self {
             open: *is_open,
@@ -172,8 +193,8 @@ impl TrustlineSide {
             daily_approval_limit,
             held: state.get_held_amount(side),
             immature: state.get_immature_amount(side),
-            clearable: if clearing.is_excluded() { Amount::ZERO } else { state.get_liftable_amount(side) },
-            set_off: (*set_off).into(),
+            clearable,
+            set_off: SetOffControl { corrections: Some(!forbids_corrections), ..(*set_off).into() },
             consent: consent.map(|consent| SetOffConsent {
                 accepted_at: to_timestamp(consent.accepted_at),
                 set_off: consent.terms.into(),
@@ -185,11 +206,27 @@ impl TrustlineSide {
 }
 
 impl Trustline {
-    fn new(node: &Node, link: LinkId, context: &TotalsContext, app: &AppState) -> Self {
-        let (view, contacts) = (node.get_trustline(link), &context.contacts);
+    fn new(node: &Node, link: LinkId, app: &AppState) -> Self {
+        let (view, contacts) = (node.get_trustline(link), &app.contacts.get());
         let state = &view.record.state;
         let clearing = TrustlineClearing::new(app, node, link);
         let (own, peer) = (view.side, view.side.get_opposite());
+        let find_export = |issuer, sequence| {
+            let mut exports = contacts.set_off_exports.values().rev().filter(|_| issuer == own);
+            Some(exports.find(|export| export.ends_with_set_off(view.id, sequence))?.number)
+        };
+        let mut accounts =
+            [own, peer].map(|creditor| DebtAccount::new(state, creditor, read_wall_clock(), find_export));
+        accounts.iter_mut().filter(|_| clearing.state.is_excluded()).for_each(DebtAccount::exclude_from_clearing);
+        let [receivables, payables] = accounts;
+        let sum_reservations = |is_unlocked| {
+            state
+                .reservations
+                .iter()
+                .filter(|open| open.is_unlocked == is_unlocked)
+                .map(|open| open.reserve.amount)
+                .sum()
+        };
         Self {
             id: view.id,
             peer_name: view.get_peer_name().into(),
@@ -200,15 +237,23 @@ impl Trustline {
             block: contacts.find_block(&view).cloned(),
             peer_address: view.get_dial_address().map(Into::into),
             balance: state.get_debt(peer),
-            totals: context.compute_totals(node, link),
-            reserved: state.get_reserved_amount(own) + state.get_reserved_amount(peer),
+            totals: Totals::new(node, link, contacts),
+            provisional: state.get_provisional_amount(peer) - state.get_provisional_amount(own),
+            cut_off: state.get_cut_off_time().map(|time| to_timestamp(time.max(state.booked_at))),
+            reserved: sum_reservations(false),
+            unlocked: sum_reservations(true),
             cleared: state.lifted_amount,
             receivable_limit: state.get_limit(peer),
             payable_limit: state.get_limit(own),
-            own: TrustlineSide::new(state, own, clearing.state),
-            peer: TrustlineSide::new(state, peer, clearing.state),
+            own: TrustlineSide::new(state, own, payables.clearable),
+            peer: TrustlineSide::new(state, peer, receivables.clearable),
+            receivables,
+            payables,
             clearing: Some(clearing),
-            set_off: state.get_set_off_terms().into(),
+            set_off: SetOffControl {
+                corrections: Some(state.allows_corrections()),
+                ..state.get_set_off_terms().into()
+            },
             pending_changes: list_pending_changes(node, link).flat_map(Document::get_settings).collect(),
             entry_count: state.head.entry_count,
             head_hash: state.head.hash,
@@ -268,20 +313,14 @@ async fn list_trustlines(
     Query(page): Query<PageQuery>,
     Query(query): Query<SearchQuery>,
 ) -> Result<Json<Page<Trustline>>, ApiError> {
-    let context = TotalsContext::read(&state).await?;
-    state.engine.clone().read(move |node| read_page(node, &context, &state, query, &page)).await.map(Json)
+    state.engine.clone().read(move |node| read_page(node, &state, query, &page)).await.map(Json)
 }
 
-fn read_page(
-    node: &Node,
-    context: &TotalsContext,
-    app: &AppState,
-    query: SearchQuery,
-    page: &PageQuery,
-) -> Result<Page<Trustline>, ApiError> {
+fn read_page(node: &Node, app: &AppState, query: SearchQuery, page: &PageQuery) -> Result<Page<Trustline>, ApiError> {
+    let contacts = app.contacts.get();
     let is_match = |&link: &LinkId| {
         let view = node.get_trustline(link);
-        let account_code = context.contacts.account_codes.get(&view.id).map_or("", String::as_str);
+        let account_code = contacts.account_codes.get(&view.id).map_or("", String::as_str);
         query.search.is_match([view.get_peer_name(), account_code])
     };
     let mut links: Vec<_> = node.iter_links().filter(is_match).collect();
@@ -295,7 +334,7 @@ fn read_page(
             Order::Payable => -own_debt,
         }
     });
-    page.select_page(links.into_iter(), |link| Trustline::new(node, link, context, app))
+    page.select_page(links.into_iter(), |link| Trustline::new(node, link, app))
 }
 
 /// Show one trustline
@@ -305,9 +344,7 @@ async fn get_trustline(
     State(state): State<AppState>,
     Path(id): Path<TrustlineId>,
 ) -> Result<Json<Trustline>, ApiError> {
-    let context = TotalsContext::read(&state).await?;
     let engine = state.engine.clone();
-    let read_trustline =
-        move |node: &Node| Ok(Trustline::new(node, state.links.find_link(node, id)?, &context, &state));
+    let read_trustline = move |node: &Node| Ok(Trustline::new(node, state.links.find_link(node, id)?, &state));
     engine.read(read_trustline).await.map(Json)
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use jiff::SignedDuration;
 use sinbrook_protocol::Time;
+use sinbrook_protocol::ledger::LEDGER_VERSIONS;
 
 use super::{AttentionItem, AttentionKind, Collector, DUPLICATE_MAX_AGE};
 use crate::calendar::to_timestamp;
@@ -42,15 +43,27 @@ impl Collector<'_> {
     }
 
     pub(super) fn add_other_version(&mut self, trustline: &Trustline, status: &LinkStatus) {
-        if status.has_other_version {
-            let message = format!(
-                "The node of {} has another version of loop detection, so no new set-off around a loop uses this \
-                 trustline. Invoices continue. The older of the two nodes must be upgraded.",
-                trustline.get_peer_label()
-            );
-            let item = AttentionItem::new(AttentionKind::OtherVersion, trustline, None, message);
-            self.add_item(trustline.link.0.into(), item);
-        }
+        let (name, record) = (trustline.get_peer_label(), &trustline.record);
+        let message = if record.ledger_version < *LEDGER_VERSIONS.end()
+            && record.state.is_open()
+            && status.has_caught_up
+        {
+            format!(
+                "The node of {name} has an earlier release. Invoices and payments continue, but nothing is set off on \
+                 this trustline until that firm upgrades."
+            )
+        } else if status.has_other_version {
+            format!(
+                "The node of {name} has another version of loop detection, so no new set-off around a loop uses this \
+                 trustline. Invoices continue. The older of the two nodes must be upgraded."
+            )
+        } else {
+            return;
+        };
+        self.add_item(
+            trustline.link.0.into(),
+            AttentionItem::new(AttentionKind::OtherVersion, trustline, None, message),
+        );
     }
 
     pub(super) fn add_wrong_clock(&mut self, trustline: &Trustline, status: &LinkStatus, now: Time) {

@@ -71,6 +71,14 @@ pub enum AttentionKind {
     WithdrawnDocumentSaved,
     /// The upgrade from release 0.1.0 ends an announcement whose invoices are paid or set off.
     UncoveredAnnouncement,
+    /// Bank transactions await a decision.
+    OpenQuestion,
+    /// A statement of the creditor has raised open amounts, which are not set off until this firm approves them.
+    IncreaseAwaitsApproval,
+    /// Receivables are out of clearing until this firm imports a current file. The item concerns all trustlines.
+    OutdatedSource,
+    /// A debtor has paid more than its invoices, and no set-off returns that.
+    Overpayment,
     /// A debt exceeds its limit.
     OverLimit,
     /// A set-off has not finished.
@@ -79,7 +87,7 @@ pub enum AttentionKind {
     Held,
     /// A firm that was written off is connected.
     WrittenOffPeerOnline,
-    /// The peer's node has another version of loop detection, so no new set-off uses the trustline.
+    /// One of the two nodes must be upgraded before a new set-off uses the trustline.
     OtherVersion,
     /// The clock of one of the two nodes is or was wrong, which misdates entries or delays set-offs.
     WrongClock,
@@ -194,15 +202,18 @@ pub fn list_attention(
         collector.add_other_version(trustline, status);
         collector.add_uncovered_announcements(ledger, trustline, oldest_time)?;
         Side::ALL.into_iter().for_each(|debtor| collector.add_debt(trustline, debtor));
+        Side::ALL.into_iter().for_each(|creditor| collector.add_account(trustline, creditor));
         collector.add_reservations(trustlines, trustline, status, now);
         // A write-off ends the warnings about that firm's absence and debt, but not those about money or lost records.
         use AttentionKind::*;
         let is_hidden = |kind| {
-            let is_kept = matches!(kind, DuplicateNode | LogConflict | LostEntries | DeadlineNear);
+            let is_kept =
+                matches!(kind, DuplicateNode | LogConflict | LostEntries | DeadlineNear | OpenQuestion | Overpayment);
             status.is_written_off && !is_kept && kind != WrittenOffPeerOnline
         };
         collector.rows.extract_if(row_count.., |(_, item)| is_hidden(item.kind)).for_each(drop);
     }
+    collector.add_outdated_source(trustlines, statuses, now);
     collector.add_single_relays(trustlines, statuses);
     collector.rows.sort_by_key(|(key, _)| *key);
     Ok(build_page(collector.rows, limit))

@@ -91,6 +91,9 @@ impl ExportPlan {
         for (date, part) in &self.parts {
             write_payments(part.link, &reader.list_payments(*date, part)?)?;
         }
+        for (link, payment) in &self.assumed_payments {
+            write_payments(*link, std::slice::from_ref(payment))?;
+        }
         Ok(writer.flush()?)
     }
 }

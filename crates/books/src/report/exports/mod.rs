@@ -3,6 +3,7 @@
 //! That index is what an owner attests as booked. It also puts each set-off in exactly one period: an entry that arrives
 //! after its day was exported gets a later *export date*, and one that the records cannot explain stops the next export.
 
+mod assumed;
 mod layouts;
 mod legacy;
 mod payments;
@@ -17,6 +18,7 @@ use utoipa::ToSchema;
 
 pub use self::layouts::{AccountingLayout, ExportOptions};
 pub use self::legacy::LegacyExports;
+use self::payments::Payment;
 pub use self::plan::{EarlierSetOffs, ExportPlan, ExportRequest};
 use super::notices::get_first_provisional_date;
 use super::{Period, ReportError};
@@ -39,6 +41,10 @@ pub struct SetOffExport {
     stale_trustlines: BTreeSet<TrustlineId>,
     /// It has the set-offs before its period that no earlier export had.
     has_earlier_set_offs: bool,
+    /// The payments of provisional amounts that count as final because the peer is gone, and their reversals if it has
+    /// returned. No log has them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    assumed_payments: BTreeMap<TrustlineId, Vec<Payment>>,
 }
 
 /// A firm's exports, ordered by number.
@@ -93,6 +99,11 @@ pub(super) struct ExportDates {
 }
 
 impl SetOffExport {
+    /// Returns whether it is the first export that has the set-off in entry `sequence` of trustline `id`, as its last.
+    pub fn ends_with_set_off(&self, id: TrustlineId, sequence: u64) -> bool {
+        self.sequences.get(&id) == Some(&sequence)
+    }
+
     fn get_summary(&self) -> ExportSummary {
         let Self { number, period, exported_at, trustline_id, .. } = *self;
         let to = to_civil_date(period.get_dates()[1].min(exported_at.get_date()));

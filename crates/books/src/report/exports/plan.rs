@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 
 use serde::Deserialize;
-use sinbrook_protocol::{Date, TrustlineId};
+use sinbrook_protocol::{Date, LinkId, TrustlineId};
 use utoipa::ToSchema;
 
+use super::payments::{Payment, PaymentReader};
 use super::{ExportDates, SetOffExport, SetOffExports};
 use crate::calendar::to_civil_date;
 use crate::report::notices::{NoticeRow, get_first_provisional_date, visit_notice_rows};
-use crate::report::{ExportScope, ReportError, Snapshot, Trustline};
+use crate::report::{ExportScope, LedgerReader, ReportError, Snapshot, Trustline};
 
 /// What an export does with the set-offs before its period that no export has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, ToSchema)]
@@ -36,6 +37,8 @@ pub struct ExportRequest {
 pub struct ExportPlan {
     /// The parts of notices with their export dates, in that order. A notice that grew after an export has several.
     pub(super) parts: Vec<(Date, NoticeRow)>,
+    /// The payments of provisional amounts that count as final, and their reversals.
+    pub(super) assumed_payments: Vec<(LinkId, Payment)>,
     /// What must be stored before the file is sent. A repeat of an export has none.
     pub new_record: Option<SetOffExport>,
     /// The number of a recorded export.
@@ -47,11 +50,13 @@ impl SetOffExports {
     pub fn plan_export(
         &self,
         snapshot: &Snapshot,
+        ledger: &dyn LedgerReader,
         scope: &ExportScope,
         request: ExportRequest,
     ) -> Result<ExportPlan, ReportError> {
         let (mut record, mut parts) = (self.start_record(snapshot, scope, request), Vec::new());
         let [first_date, last_date] = scope.period.get_dates();
+        let (mut reader, mut assumed_payments) = (PaymentReader::new(snapshot, ledger), Vec::new());
         for trustline in snapshot.trustlines.iter().filter(|trustline| scope.covers(trustline)) {
             let mut dates = self.get_dates(trustline.id, scope.now);
             if record.has_earlier_set_offs {
@@ -68,6 +73,19 @@ impl SetOffExports {
                 record.sequences.insert(trustline.id, last_sequence);
             }
             parts.extend_from_slice(covered);
+            // A repeat of an earlier period must not change.
+            let first_date = dates.get_export_date(u64::MAX, first_date);
+            let is_new =
+                first_date <= last_date && self.list_assumed_payments(trustline).all(|old| old.date <= last_date);
+            let corrections = if is_new {
+                self.list_corrections(snapshot, &mut reader, trustline, [first_date, last_date])?
+            } else {
+                Vec::new()
+            };
+            let is_covered = |payment: &&Payment| (scope.period.get_dates()[0]..=last_date).contains(&payment.date);
+            let payments = self.list_assumed_payments(trustline).chain(&corrections).filter(is_covered);
+            assumed_payments.extend(payments.map(|payment| (trustline.link, payment.clone())));
+            record.assumed_payments.extend((!corrections.is_empty()).then_some((trustline.id, corrections)));
         }
         parts.sort_by_key(|(date, part)| (*date, part.link));
         let (new_record, number) = match self.0.iter().rfind(|old| record.is_repeat_of(old)) {
@@ -75,7 +93,7 @@ impl SetOffExports {
             Some(old) => (None, Some(old.number)),
             None => (Some(record.clone()), Some(record.number)),
         };
-        Ok(ExportPlan { parts, new_record, number })
+        Ok(ExportPlan { parts, assumed_payments, new_record, number })
     }
 
     /// Returns the next record, without its set-offs.
@@ -104,7 +122,10 @@ impl SetOffExport {
     fn is_repeat_of(&self, old: &Self) -> bool {
         let closes_more =
             self.is_closing && !(old.is_closing && old.stale_trustlines.is_subset(&self.stale_trustlines));
-        (self.period, self.trustline_id) == (old.period, old.trustline_id) && self.sequences.is_empty() && !closes_more
+        (self.period, self.trustline_id) == (old.period, old.trustline_id)
+            && self.sequences.is_empty()
+            && self.assumed_payments.is_empty()
+            && !closes_more
     }
 }
 
@@ -118,8 +139,12 @@ fn list_parts(
 ) -> Result<Vec<(Date, NoticeRow)>, ReportError> {
     let mut parts = Vec::new();
     visit_notice_rows(snapshot, Some(trustline.link), [Date(i32::MIN), last_date], |notice| {
-        let (mut first_sequence, last_sequence) = (notice.get_first_sequence(), notice.get_last_sequence());
-        if last_sequence <= dates.sequence && dates.get_export_date(last_sequence, notice.date) < first_date {
+        // An assumed set-off follows the log's last entry.
+        let last_sequence = notice.get_last_sequence().min(trustline.record.state.head.entry_count);
+        let mut first_sequence = notice.get_first_sequence();
+        if last_sequence < first_sequence
+            || last_sequence <= dates.sequence && dates.get_export_date(last_sequence, notice.date) < first_date
+        {
             return Ok(());
         }
         let ends = dates.minimums.iter().map(|&(end, _)| end).chain([dates.sequence]);

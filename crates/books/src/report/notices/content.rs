@@ -100,9 +100,12 @@ pub(in crate::report) fn read_settled_claims(
 ) -> Result<[SettledClaims; 2], ReportError> {
     let amounts = [notice.amounts.get_total(Direction::Receivable)?, notice.amounts.get_total(Direction::Payable)?];
     let mut claims = amounts.map(|amount| SettledClaims { amount, documents: Vec::new(), unapplied: amount });
+    // With `max`, SQLite takes the remainder from the row of the last entry.
     let sql = format!(
-        "SELECT item_id, sum(allocations.amount), min(allocations.remainder) {SET_OFF_ALLOCATIONS}
-         AND item_id != source_id GROUP BY item_id ORDER BY item_id"
+        "SELECT item_id, sum(applied), remainder, max(entry_id) FROM (
+             SELECT item_id, entry_id, sum(allocations.amount) AS applied, min(allocations.remainder) AS remainder
+             {SET_OFF_ALLOCATIONS} AND item_id != source_id GROUP BY item_id, entry_id)
+         GROUP BY item_id ORDER BY item_id"
     );
     let mut query = snapshot.connection.prepare_cached(&sql)?;
     let mut rows = query.query([notice.entries[0].0, notice.entries[1].0, i64::MIN, i64::MAX])?;

@@ -15,7 +15,7 @@ use sinbrook_protocol::{Date, LinkId, Time, TrustlineId};
 use super::cleared::ClearedAmounts;
 use super::database::EntryId;
 use super::{Period, ReportError, Snapshot};
-use crate::sql::{query_row, query_rows};
+use crate::sql::{find_row, query_row, query_rows};
 
 /// How long after midnight a day can still get entries, because the peer's clock may book them.
 pub(super) const FINALITY_DELAY: Duration = Duration::from_mins(10);
@@ -69,9 +69,9 @@ pub(super) fn visit_notice_rows(
     rows.try_for_each(|row| visit(row?))
 }
 
-/// Returns how the number of every notice of `trustline` starts.
-pub(crate) fn format_number_prefix(trustline: TrustlineId) -> String {
-    format!("SO-{:.12}-", trustline.to_string())
+/// Returns the number of a notice. The start of the trustline's id makes it unique among the notices of both firms.
+pub(super) fn format_notice_number(trustline: TrustlineId, ordinal: i64) -> String {
+    format!("SO-{:.12}-{ordinal}", trustline.to_string())
 }
 
 impl NoticeRow {
@@ -87,8 +87,16 @@ impl NoticeRow {
     }
 
     pub fn read(connection: &Connection, link: LinkId, date: Date) -> rusqlite::Result<Self> {
-        let sql = "SELECT * FROM notices WHERE link = ? AND date = ?";
-        query_row(connection, sql, params![link.0, date.0], Self::from_row)
+        Self::find(connection, link, date)?.ok_or(rusqlite::Error::QueryReturnedNoRows)
+    }
+
+    pub fn find(connection: &Connection, link: LinkId, date: Date) -> rusqlite::Result<Option<Self>> {
+        find_row(
+            connection,
+            "SELECT * FROM notices WHERE link = ? AND date = ?",
+            params![link.0, date.0],
+            Self::from_row,
+        )
     }
 
     pub fn get_first_sequence(&self) -> u64 {
@@ -115,8 +123,7 @@ impl NoticeRow {
         Ok(Self { entries, amounts, ..*self })
     }
 
-    /// Returns the number. The start of the trustline's id makes it unique among the notices of both firms.
     pub fn format_number(&self, snapshot: &Snapshot) -> String {
-        format!("{}{}", format_number_prefix(snapshot.trustlines[self.link.get_index()].id), self.ordinal)
+        format_notice_number(snapshot.trustlines[self.link.get_index()].id, self.ordinal)
     }
 }

@@ -4,9 +4,9 @@
 use std::collections::btree_map::{BTreeMap, Entry};
 
 use rusqlite::{Connection, Result, params};
+use sinbrook_protocol::wire;
 
-use crate::numbers::get_number_key;
-use crate::report::database::{BLOCK_SIZE, Direction, EntryId, Item, ItemKind};
+use crate::report::database::{BLOCK_SIZE, EntryId, Item, ItemKind};
 use crate::sql::execute_statement;
 
 const CAPACITY: usize = 4_096;
@@ -51,8 +51,11 @@ impl ItemBuffer {
     }
 }
 
+fn encode_causes(item: &Item) -> Option<Vec<u8>> {
+    (!item.causes.is_empty()).then(|| wire::encode(&item.causes))
+}
+
 fn insert_item(connection: &Connection, item: &Item) -> Result<()> {
-    let is_own_document = item.direction == Direction::Receivable && item.kind != ItemKind::Lift;
     let row = params![
         item.id.0,
         item.booked_at.0,
@@ -67,16 +70,25 @@ fn insert_item(connection: &Connection, item: &Item) -> Result<()> {
         item.is_unapproved,
         item.credited_amount.0,
         item.get_status_column(),
-        is_own_document.then(|| get_number_key(&item.number)),
+        encode_causes(item),
+        item.was_provisional,
     ];
-    execute_statement(connection, "INSERT INTO items VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", row)
+    execute_statement(connection, "INSERT INTO items VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", row)
 }
 
 fn update_item(connection: &Connection, item: &Item) -> Result<()> {
-    let sql = "UPDATE items SET remainder = ?, held_amount = ?, is_unapproved = ?, credited_amount = ?, status = ?
-               WHERE id = ?";
+    let sql = "UPDATE items SET remainder = ?, held_amount = ?, is_unapproved = ?, credited_amount = ?, status = ?,
+               causes = ? WHERE id = ?";
     let Item { id, remainder, held_amount, is_unapproved, credited_amount, .. } = item;
-    let row = params![remainder.0, held_amount.0, is_unapproved, credited_amount.0, item.get_status_column(), id.0];
+    let row = params![
+        remainder.0,
+        held_amount.0,
+        is_unapproved,
+        credited_amount.0,
+        item.get_status_column(),
+        encode_causes(item),
+        id.0
+    ];
     execute_statement(connection, sql, row)
 }
 
@@ -84,7 +96,8 @@ fn update_item(connection: &Connection, item: &Item) -> Result<()> {
 fn index_numbers(connection: &Connection, items: &[Item]) -> Result<()> {
     let sql = "INSERT INTO number_blocks VALUES (?1, ?2, ?3, ?4)
                ON CONFLICT DO UPDATE SET last_booked_at = ?3, numbers = numbers || char(10) || ?4";
-    let documents: Vec<_> = items.iter().filter(|item| item.kind != ItemKind::Lift).collect();
+    let documents: Vec<_> =
+        items.iter().filter(|item| !matches!(item.kind, ItemKind::Lift | ItemKind::StatedCredit)).collect();
     let get_block_id = |item: &Item| item.id.0 - item.id.0 % BLOCK_SIZE;
     documents.chunk_by(|first, second| get_block_id(first) == get_block_id(second)).try_for_each(|block| {
         let numbers = Vec::from_iter(block.iter().map(|item| item.number.to_lowercase())).join("\n");

@@ -1,11 +1,12 @@
 //! Keeps the books in step with the ledger's confirmed entries. No other module writes to them.
 
-mod allocation;
+mod booked_log;
 mod item_buffer;
 mod old_feed;
+mod recorder;
 
 use std::cmp::Ordering;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{self, AtomicU64};
@@ -13,15 +14,15 @@ use std::sync::{Mutex, PoisonError};
 use std::{fs, io};
 
 use rusqlite::{Connection, ErrorCode, OpenFlags, params};
-use sinbrook_protocol::ledger::{DocumentKey, Head, Operation, Outcome, Settle, Side, TrustlineState};
-use sinbrook_protocol::{Digest, LinkId, PublicKey, wire};
+use sinbrook_protocol::ledger::{DocumentKey, Head, Operation, Side, TrustlineState};
+use sinbrook_protocol::{Digest, PublicKey, Time, TrustlineId, wire};
 use sinbrook_sqlite::checksums::{lacks_checksums, open_checked_database};
 
-pub(super) use self::allocation::BookedLog;
+pub(super) use self::booked_log::BookedLog;
 use self::old_feed::OldFeed;
 use super::database::{EntryId, FORMAT_VERSION, TABLES};
 use super::{LedgerReader, ReportError, Snapshot, Trustline};
-use crate::row_store::{TABLE as ROW_TABLE, decode_column};
+use crate::row_store::{self, TABLE as ROW_TABLE, decode_column};
 use crate::sql::{execute_statement, find_row, query_rows};
 
 /// A transaction ends with the first trustline that takes it above this number of entries.
@@ -50,11 +51,12 @@ impl Projection {
     /// Applies the entries that are new in `ledger`, and returns the result. Books that are corrupt, of another
     /// version or not a prefix of `ledger` are rebuilt.
     ///
-    /// With `links`, the result may cover only those, so its cost does not depend on the other trustlines.
+    /// `departures` has the time since which each blocked or written-off peer is gone. No entry will make the provisional
+    /// amounts of those trustlines final, so the books show them as final from then on.
     pub fn catch_up(
         &self,
         ledger: &dyn LedgerReader,
-        links: Option<&BTreeSet<LinkId>>,
+        departures: &BTreeMap<TrustlineId, Time>,
     ) -> Result<Snapshot, ReportError> {
         let mut writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner);
         // The writer would keep its deleted file, which no reader can open.
@@ -62,15 +64,17 @@ impl Projection {
             tracing::warn!("rebuilding the books: one of their files was deleted");
             self.remove_files()?;
         }
-        // A new writer may have to finish an upgrade, or find books of another ledger, which takes all links.
-        let links = links.filter(|_| writer.is_some());
-        let (trustlines, is_complete) = (self.read_trustlines(ledger, links)?, links.is_none());
+        let mut trustlines = Trustline::from_records(self.own_key, ledger.read_trustlines()?);
+        for trustline in trustlines.iter_mut().filter(|trustline| trustline.has_provisional_amount()) {
+            let booked_at = trustline.record.state.booked_at;
+            trustline.assumed_final_at = departures.get(&trustline.id).map(|time| booked_at.max(*time));
+        }
         // After an error the connection is dropped, which rolls its transaction back.
-        *writer = Some(match self.apply_new_entries(writer.take(), ledger, &trustlines, is_complete) {
+        *writer = Some(match self.apply_new_entries(writer.take(), ledger, &trustlines) {
             Err(error) if error.needs_rebuild() || is_contradiction(&error) => {
                 tracing::warn!("rebuilding the books: {error}");
                 self.remove_files()?;
-                self.apply_new_entries(None, ledger, &trustlines, is_complete)?
+                self.apply_new_entries(None, ledger, &trustlines)?
             }
             result => result?,
         });
@@ -104,20 +108,6 @@ impl Projection {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result?.sync_data(),
         }
-    }
-
-    fn read_trustlines(
-        &self,
-        ledger: &dyn LedgerReader,
-        links: Option<&BTreeSet<LinkId>>,
-    ) -> Result<Vec<Trustline>, ReportError> {
-        let Some(links) = links else { return Ok(Trustline::from_records(self.own_key, ledger.read_trustlines()?)) };
-        let mut trustlines = Vec::new();
-        for &link in links {
-            trustlines
-                .extend(ledger.read_trustline(link)?.map(|record| Trustline::from_record(self.own_key, link, record)));
-        }
-        Ok(trustlines)
     }
 
     fn get_path(&self, suffix: &str) -> PathBuf {
@@ -172,18 +162,15 @@ impl Projection {
         writer: Option<Connection>,
         ledger: &dyn LedgerReader,
         trustlines: &[Trustline],
-        is_complete: bool,
     ) -> Result<Connection, ReportError> {
         let connection = writer.map_or_else(|| self.open_writer(), Ok)?;
-        let heads = read_heads(&connection, trustlines, is_complete)?;
+        let heads = read_heads(&connection, trustlines)?;
         let mut uncommitted_count = 0;
         connection.execute_batch("BEGIN")?;
-        // Links are booked in order, so after an upgrade the later ones may have a feed but no state yet.
-        let last_booked_link: Option<u32> =
-            connection.query_row("SELECT max(link) FROM states", [], |row| row.get(0))?;
-        for (trustline, head) in trustlines.iter().zip(heads) {
-            if head != trustline.record.state.head || Some(trustline.link.0) > last_booked_link {
-                uncommitted_count += apply_trustline(&connection, ledger, trustline, head)?;
+        for (trustline, (head, assumed_final_at)) in trustlines.iter().zip(heads) {
+            // After an upgrade a link has a feed but no state yet.
+            if head != trustline.record.state.head || assumed_final_at != Some(trustline.assumed_final_at) {
+                uncommitted_count += apply_trustline(&connection, ledger, trustline, head, assumed_final_at.flatten())?;
             }
             if uncommitted_count > TRANSACTION_SIZE {
                 connection.execute_batch("COMMIT; BEGIN")?;
@@ -223,24 +210,42 @@ fn is_contradiction(error: &ReportError) -> bool {
     matches!(error.sqlite_error_code(), None | Some(ErrorCode::ConstraintViolation | ErrorCode::Unknown))
 }
 
-/// Returns the head up to which the feed covers each of `trustlines`, which are all of the ledger's if `is_complete`.
-fn read_heads(connection: &Connection, trustlines: &[Trustline], is_complete: bool) -> Result<Vec<Head>, ReportError> {
-    let bounds = trustlines.first().zip(trustlines.last()).filter(|_| !is_complete);
-    let bounds = bounds.map_or([0, u32::MAX], |(first, last)| [first.link.0, last.link.0]);
-    let rows = query_rows(connection, "SELECT * FROM heads WHERE link BETWEEN ? AND ?", bounds, |row| {
+/// The head up to which the feed covers a link and, if the books have its state, their `assumed_final_at`.
+type Progress = (Head, Option<Option<Time>>);
+
+/// Returns the progress of each of `trustlines`, which are all of the ledger's.
+fn read_heads(connection: &Connection, trustlines: &[Trustline]) -> Result<Vec<Progress>, ReportError> {
+    let sql = "SELECT heads.*, states.link IS NOT NULL, assumed_final_at FROM heads LEFT JOIN states USING (link)";
+    let rows = query_rows(connection, sql, [], |row| {
         let head = Head { entry_count: row.get::<_, i64>(2)? as u64, hash: Digest(row.get(3)?) };
-        Ok((LinkId(row.get(0)?), row.get::<_, bool>(1)?, head))
+        let assumed_final_at = row.get::<_, bool>(4)?.then_some(row.get::<_, Option<i64>>(5)?.map(Time));
+        Ok((row.get::<_, u32>(0)? as usize, row.get::<_, bool>(1)?, (head, assumed_final_at)))
     })?;
-    let mut heads = vec![None; trustlines.len()];
-    for (link, is_sequencer, head) in rows {
-        match Trustline::find_index(trustlines, link) {
-            Some(index) if is_sequencer == (trustlines[index].side == Side::Sequencer) => heads[index] = Some(head),
-            None if !is_complete => {}
+    let mut heads = Vec::from_iter(trustlines.iter().map(|trustline| (Head::from_trustline(trustline.id), None)));
+    for (index, is_sequencer, progress) in rows {
+        match trustlines.get(index) {
+            Some(trustline) if is_sequencer == (trustline.side == Side::Sequencer) => heads[index] = progress,
             _ => return Err(ReportError::Diverged),
         }
     }
-    let heads = heads.into_iter().zip(trustlines);
-    Ok(heads.map(|(head, trustline)| head.unwrap_or_else(|| Head::from_trustline(trustline.id))).collect())
+    Ok(heads)
+}
+
+/// Deletes the rows of `trustline`, apart from its feed and its part of the table `cleared`.
+fn delete_rows(connection: &Connection, trustline: &Trustline) -> rusqlite::Result<()> {
+    let ((first_id, last_id), link) = (EntryId::get_range(Some(trustline.link)), trustline.link.0);
+    for (tables, column) in [
+        (&["items", "number_blocks", "holds", "aborted_edges"][..], "id"),
+        (&["allocations", "events"], "entry_id"),
+        (&["held_items"], "hold_id"),
+        (&["invoice_events"], "item_id"),
+    ] {
+        for table in tables {
+            connection.execute(&format!("DELETE FROM {table} WHERE {column} BETWEEN ? AND ?"), [first_id, last_id])?;
+        }
+    }
+    connection.execute("DELETE FROM notices WHERE link = ?", [link])?;
+    row_store::delete_rows(connection, trustline.link)
 }
 
 /// Returns the state after the entries of `trustline` that the books cover.
@@ -251,17 +256,22 @@ pub(super) fn read_state(connection: &Connection, trustline: &Trustline) -> Resu
 }
 
 /// Books the new entries, adds those after `feed_head` to the feed, and returns the number booked. The hash chain shows
-/// whether they continue what the books have.
+/// whether they continue what the books have. Books that have assumed a set-off at `old_final_at` start the link again.
 fn apply_trustline(
     connection: &Connection,
     ledger: &dyn LedgerReader,
     trustline: &Trustline,
     feed_head: Head,
+    old_final_at: Option<Time>,
 ) -> Result<u64, ReportError> {
     let sql = "SELECT checksum FROM changes ORDER BY position DESC LIMIT 1";
     let mut checksum: i64 = find_row(connection, sql, [], |row| row.get(0))?.unwrap_or(0);
-    let (link, own_side) = (trustline.link, trustline.side);
-    let mut log = BookedLog::new(connection, link, own_side, read_state(connection, trustline)?);
+    let link = trustline.link;
+    let mut log = BookedLog::new(connection, (link, trustline.id, trustline.side), read_state(connection, trustline)?);
+    if old_final_at.is_some() {
+        delete_rows(connection, trustline)?;
+        log.counted_entry_count = std::mem::replace(&mut log.state, TrustlineState::new(trustline.id)).head.entry_count;
+    }
     let applied_count = log.state.head.entry_count;
     trustline.visit_entries(ledger, applied_count + 1, |stored| {
         let find_document = |key: &DocumentKey| match &stored.entry.operation {
@@ -269,15 +279,7 @@ fn apply_trustline(
             Operation::Document(document) if *key == document.get_key(stored.entry.get_author()) => Ok(None),
             _ => ledger.find_document(link, key),
         };
-        let reservation = log.book_entry(&stored.entry, &find_document)?.reservation;
-        if let Operation::Settle(Settle { lift_id, outcome: Outcome::Aborted, .. }) = &stored.entry.operation
-            && let Some(reservation) = reservation
-        {
-            let (id, amount) = (EntryId::new(link, stored.sequence), reservation.reserve.amount);
-            let direction = trustline.get_direction(reservation.debtor.get_opposite());
-            let row = params![id.0, stored.entry.booked_at.0, direction, lift_id.to_string(), amount.0];
-            execute_statement(connection, "INSERT INTO aborted_edges VALUES (?, ?, ?, ?, ?)", row)?;
-        }
+        log.book_entry(&stored.entry, &find_document)?;
         match stored.sequence.cmp(&feed_head.entry_count) {
             _ if log.state.head.hash != stored.hash => Err(ReportError::Diverged),
             Ordering::Equal if feed_head.hash != stored.hash => Err(ReportError::Diverged),
@@ -290,11 +292,13 @@ fn apply_trustline(
             }
         }
     })?;
-    let state @ TrustlineState { head, .. } = log.finish()?;
+    let state @ TrustlineState { head, .. } =
+        log.finish(trustline.assumed_final_at, &|key| ledger.find_document(link, key))?;
     if head != trustline.record.state.head || head.entry_count < feed_head.entry_count {
         return Err(ReportError::Diverged);
     }
-    execute_statement(connection, "REPLACE INTO states VALUES (?, ?)", params![link.0, wire::encode(&state)])?;
+    let row = params![link.0, wire::encode(&state), trustline.assumed_final_at.map(|time| time.0)];
+    execute_statement(connection, "REPLACE INTO states VALUES (?, ?, ?)", row)?;
     let row = params![trustline.link.0, trustline.side == Side::Sequencer, head.entry_count as i64, head.hash.0];
     execute_statement(connection, "REPLACE INTO heads VALUES (?, ?, ?, ?)", row)?;
     Ok(head.entry_count - applied_count)

@@ -107,6 +107,8 @@ impl RowWriter<'_> {
             debtor: &movement.debtor,
             amount: Some(movement.amount),
             balance: movement.balance,
+            document_number: movement.notice.as_deref().unwrap_or_default(),
+            remainder: movement.remainder,
             creditor_key: movement.creditor_key.to_string(),
             debtor_key: movement.debtor_key.to_string(),
             ..Cells::default()

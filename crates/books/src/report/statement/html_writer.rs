@@ -81,10 +81,21 @@ fn describe_document(kind: &MovementKind, number: &str) -> String {
         MovementKind::Invoice => format!("Invoice {number}"),
         MovementKind::CreditNote => format!("Credit note {number}"),
         MovementKind::Payment => format!("Payment {number}"),
-        MovementKind::SetOff => format!("Set-off {number:.SHORT_LIFT_ID_LENGTH$}"),
+        MovementKind::SetOff => format!("Set-off {}", shorten_reference(number)),
+        MovementKind::ProvisionalSetOff => format!("Provisional set-off {}", shorten_reference(number)),
+        MovementKind::Restore => format!("Correction of provisional set-offs {}", shorten_reference(number)),
+        MovementKind::Adjustment => format!("Adjustment of {number}"),
+        MovementKind::OverLimit => "Deferred or admitted by the limit".into(),
+        MovementKind::PendingCredit => format!("Reported credit {number}"),
+        MovementKind::PendingCreditEnded => format!("End of the reported credit {number}"),
         MovementKind::BilateralSetOff => "Bilateral set-off".into(),
         MovementKind::CarriedCredit => format!("Credit carried forward from {number}"),
     }
+}
+
+/// Returns the start of a lift's id, or the number of a notice.
+fn shorten_reference(reference: &str) -> &str {
+    if reference.contains('-') { reference } else { reference.get(..SHORT_LIFT_ID_LENGTH).unwrap_or(reference) }
 }
 
 fn get_total_label(name: &str) -> &str {
@@ -97,7 +108,9 @@ fn get_total_label(name: &str) -> &str {
         "credit_notes" => "− Credit notes",
         "payments" => "− Payments",
         "set_offs" => "− Set-offs",
+        "adjustments" => "+ Adjustments by statements of open amounts",
         "closing" => "= Closing balance",
+        "provisional" => "Provisional set-offs, which the closing balance has deducted",
         other => other,
     }
 }

@@ -25,7 +25,7 @@ pub use output::{Format, StatementFile};
 pub use verify::{Verification, VerifyError, verify_statement};
 
 use super::cleared::ClearedAmounts;
-use super::database::{Direction, EntryId, Item, ItemKind, MovementKind};
+use super::database::{Direction, EntryId, ItemKind, MovementKind};
 use super::firms::{Firm, FirmHistory};
 use super::movement::{Movement, MovementReader};
 use super::notices::{Notice, has_notices, read_notice_links, visit_notice_rows};
@@ -33,10 +33,21 @@ use super::period::Period;
 use super::snapshot::{Snapshot, Trustline};
 use super::{ReportError, add_amounts};
 use crate::calendar::{to_civil_date, to_timestamp};
-use crate::sql::find_row;
+use crate::sql::{find_row, query_row};
 
-/// The version of the JSON form. Version 1 gave every entry the firms' latest names, and no keys.
-const STATEMENT_VERSION: u32 = 2;
+/// The version of the JSON form. Version 1 gave every entry the firms' latest names, and no keys. Version 2 lacks the
+/// `notice` of a movement and two totals. It is still written for logs that a peer of release 0.4.0 can verify.
+const STATEMENT_VERSION: u32 = 3;
+
+/// The changes of the debts by items and events, with the kinds of [`MovementKind::get_debt_change`].
+const BALANCE_CHANGES: &str = "
+    SELECT id, booked_at, direction, iif(kind = 0, amount, -amount) AS change FROM items WHERE +kind < 4 AND NOT was_provisional
+    UNION ALL SELECT entry_id, booked_at, direction, iif(kind = 7, -amount, amount) FROM events WHERE +kind IN (4, 7, 8, 9)";
+
+/// The changes of their provisional amounts.
+const PROVISIONAL_CHANGES: &str = "
+    SELECT id, booked_at, direction, -amount AS change FROM items WHERE was_provisional
+    UNION ALL SELECT entry_id, booked_at, direction, iif(kind = 7, amount, -amount) FROM events WHERE kind IN (7, 8)";
 
 /// What a statement lists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -118,18 +129,25 @@ struct Agreement {
     /// The booking time of the last entry.
     #[schema(value_type = String, format = DateTime)]
     booked_at: Timestamp,
+    /// The writer has blocked or written off the peer, and shows the provisional amount as final from this time on. The
+    /// peer has not signed that set-off.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    assumed_final_at: Option<Timestamp>,
 }
 
 /// The sums of a period, from the side of the header's `party`. A document of the other firm counts negatively.
 #[derive(Default)]
 struct Totals {
-    opening: Amount,
     invoices: Amount,
     credit_notes: Amount,
     payments: Amount,
     lifted_receivable: Amount,
     lifted_payable: Amount,
     bilateral: Amount,
+    /// What lifts, final or not, have taken off the balance.
+    set_offs: Amount,
+    adjustments: Amount,
     closing: Amount,
 }
 
@@ -164,6 +182,7 @@ impl Agreement {
             entry_count: state.head.entry_count,
             head_hash: state.head.hash,
             booked_at: to_timestamp(state.booked_at),
+            assumed_final_at: trustline.assumed_final_at.map(to_timestamp),
         }
     }
 }
@@ -175,7 +194,13 @@ impl std::fmt::Display for Agreement {
             formatter,
             "{} (key {}) agrees with {} (key {}) through entry {entry_count} of {booked_at:.0}, hash {head_hash}.",
             first.name, first.public_key, second.name, second.public_key
-        )
+        )?;
+        self.assumed_final_at.map_or(Ok(()), |time| {
+            write!(
+                formatter,
+                " Only the writer of this statement counts the provisional amount as final from {time:.0}."
+            )
+        })
     }
 }
 
@@ -214,7 +239,8 @@ impl<'a> Statement<'a> {
         };
         let agreements =
             trustlines.iter().map(|trustline| Agreement::new(trustline, &histories[&trustline.link])).collect();
-        let version = STATEMENT_VERSION;
+        let has_new_rules = trustlines.iter().any(|trustline| trustline.record.state.has_version_7_rules());
+        let version = if has_new_rules { STATEMENT_VERSION } else { 2 };
         let header =
             Header { version, statement: kind, period, provisional_from, currency, party, counterparty, agreements };
         Ok(Self { snapshot, header, link, trustlines, histories, party_direction })
@@ -227,8 +253,10 @@ impl<'a> Statement<'a> {
     ) -> Result<Vec<(&'static str, Amount)>, ReportError> {
         let (kind, period) = (self.header.statement, self.header.period);
         let has_balance = kind == StatementKind::Counterparty;
-        let opening = if has_balance { self.read_opening_balance()? } else { Amount::ZERO };
-        let mut totals = Totals { opening, closing: opening, ..Totals::default() };
+        let (first_time, last_time) = period.get_bounds();
+        let opening =
+            if has_balance { self.sum_changes(BALANCE_CHANGES, first_time.0.saturating_sub(1))? } else { Amount::ZERO };
+        let mut totals = Totals { closing: opening, ..Totals::default() };
         if kind == StatementKind::Notices {
             visit_notice_rows(self.snapshot, self.link, period.get_dates(), |row| {
                 totals.add_notice(row.amounts, self.party_direction)?;
@@ -238,34 +266,42 @@ impl<'a> Statement<'a> {
             let reader = MovementReader { snapshot: self.snapshot, histories: &self.histories };
             reader.visit_period(kind == StatementKind::SetOffs, self.link, period, |mut movement| {
                 totals.add_movement(&movement, movement.direction == self.party_direction)?;
+                movement.notice.take_if(|_| self.header.version < 3);
                 movement.balance = has_balance.then_some(totals.closing);
                 visit(Record::Movement(&movement))
             })?;
         }
-        let Totals { opening, invoices, credit_notes, payments, lifted_receivable, lifted_payable, bilateral, closing } =
-            totals;
-        Ok(match kind {
-            StatementKind::Notices | StatementKind::SetOffs => {
-                vec![("receivables", lifted_receivable), ("payables", lifted_payable), ("bilateral", bilateral)]
-            }
-            StatementKind::Counterparty => vec![
-                ("opening", opening),
-                ("invoices", invoices),
-                ("credit_notes", credit_notes),
-                ("payments", payments),
-                ("set_offs", lifted_receivable - lifted_payable),
-                ("closing", closing),
-            ],
-        })
+        let Totals { lifted_receivable, lifted_payable, bilateral, .. } = totals;
+        if !has_balance {
+            return Ok(vec![
+                ("receivables", lifted_receivable),
+                ("payables", lifted_payable),
+                ("bilateral", bilateral),
+            ]);
+        }
+        let mut named_totals = vec![
+            ("opening", opening),
+            ("invoices", totals.invoices),
+            ("credit_notes", totals.credit_notes),
+            ("payments", totals.payments),
+            ("set_offs", totals.set_offs),
+            ("adjustments", totals.adjustments),
+            ("closing", totals.closing),
+            ("provisional", self.sum_changes(PROVISIONAL_CHANGES, last_time.0)?),
+        ];
+        named_totals.retain(|(name, _)| self.header.version >= 3 || !["adjustments", "provisional"].contains(name));
+        Ok(named_totals)
     }
 
-    fn read_opening_balance(&self) -> Result<Amount, ReportError> {
+    /// Returns the sum of the trustline's `changes` up to `last_time`, from the side of the header's `party`.
+    fn sum_changes(&self, changes: &str, last_time: i64) -> rusqlite::Result<Amount> {
+        let sql = format!(
+            "SELECT ifnull(sum(iif(direction = ?4, change, -change)), 0) FROM ({changes})
+             WHERE id BETWEEN ?1 AND ?2 AND +booked_at <= ?3"
+        );
         let (first_id, last_id) = EntryId::get_range(self.link);
-        let sql = "SELECT * FROM items WHERE id BETWEEN ? AND ? AND booked_at < ? ORDER BY id";
-        let mut query = self.snapshot.connection.prepare(sql)?;
-        let items = query.query_map([first_id, last_id, self.header.period.get_bounds().0.0], Item::from_row)?;
-        let balance: Amount = items.map(|item| Ok(item?.get_balance_change())).sum::<rusqlite::Result<_>>()?;
-        Ok(if self.party_direction == Direction::Receivable { balance } else { -balance })
+        let parameters = params![first_id, last_id, last_time, self.party_direction];
+        query_row(&self.snapshot.connection, &sql, parameters, |row| row.get(0).map(Amount))
     }
 }
 
@@ -279,19 +315,26 @@ impl Totals {
     }
 
     fn add_movement(&mut self, movement: &Movement, is_owed_to_party: bool) -> Result<(), ReportError> {
-        let signed_amount = if is_owed_to_party { movement.amount } else { -movement.amount };
-        let (total, amount, balance_change) = match movement.kind {
-            MovementKind::Invoice => (&mut self.invoices, signed_amount, signed_amount),
-            MovementKind::CreditNote => (&mut self.credit_notes, signed_amount, -signed_amount),
-            MovementKind::Payment => (&mut self.payments, signed_amount, -signed_amount),
-            MovementKind::SetOff if is_owed_to_party => (&mut self.lifted_receivable, movement.amount, -signed_amount),
-            MovementKind::SetOff => (&mut self.lifted_payable, movement.amount, -signed_amount),
-            MovementKind::BilateralSetOff => (&mut self.bilateral, movement.amount, Amount::ZERO),
-            MovementKind::CarriedCredit => return Ok(()),
-        };
-        *total = add_amounts(*total, amount)?;
-        self.closing = add_amounts(self.closing, balance_change)?;
-        Ok(())
+        use MovementKind::*;
+        let (kind, amount) = (movement.kind, movement.amount);
+        let change = if movement.was_provisional { Amount::ZERO } else { kind.get_debt_change(amount) };
+        let change = if is_owed_to_party { change } else { -change };
+        let add_to = |total: &mut Amount, amount| add_amounts(*total, amount).map(|sum| *total = sum);
+        match kind {
+            SetOff if is_owed_to_party => add_to(&mut self.lifted_receivable, amount)?,
+            SetOff => add_to(&mut self.lifted_payable, amount)?,
+            _ => {}
+        }
+        match kind {
+            Invoice => add_to(&mut self.invoices, change)?,
+            CreditNote => add_to(&mut self.credit_notes, -change)?,
+            Payment => add_to(&mut self.payments, -change)?,
+            SetOff | ProvisionalSetOff | Restore => add_to(&mut self.set_offs, -change)?,
+            Adjustment | OverLimit => add_to(&mut self.adjustments, change)?,
+            BilateralSetOff => add_to(&mut self.bilateral, amount)?,
+            CarriedCredit | PendingCredit | PendingCreditEnded => {}
+        }
+        add_to(&mut self.closing, change)
     }
 }
 

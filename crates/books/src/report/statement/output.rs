@@ -31,8 +31,8 @@ pub struct StatementFile {
     /// In every kind of statement but `notices`.
     movements: Option<Vec<Movement>>,
     notices: Option<Vec<Notice>>,
-    /// `receivables`, `payables` and `bilateral`; or `opening`, `invoices`, `credit_notes`, `payments`, `set_offs`
-    /// and `closing`.
+    /// `receivables`, `payables` and `bilateral`; or `opening`, `invoices`, `credit_notes`, `payments`, `set_offs`,
+    /// `adjustments`, `closing`, and the `provisional` amount that `closing` has deducted.
     totals: std::collections::BTreeMap<String, String>,
     /// The two signatures and all entries of each trustline in `agreements`.
     evidence: Option<Vec<evidence::SignedLog>>,

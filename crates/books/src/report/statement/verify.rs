@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use sinbrook_protocol::ledger::{Entry, Profile, Side, TrustlineState};
 use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord};
-use sinbrook_protocol::{LinkId, PublicKey, TrustlineId, wire};
+use sinbrook_protocol::{LinkId, PublicKey, Time, TrustlineId, wire};
 
 use super::evidence::SignedLog;
 use super::json_array::stream_array;
@@ -104,7 +104,9 @@ pub fn verify_statement(mut file: impl Read + Seek) -> Result<Verification, Veri
     }
     let mut statement =
         Statement::prepare(&snapshot, &Profile::default(), scope, |link| Ok(histories[link.get_index()].clone()))?;
-    statement.header.version = header.version;
+    if (header.version, statement.header.version) == (1, 2) {
+        statement.header.version = 1;
+    }
     compare_values("/header", &outline.header, &json!(statement.header))?;
     let verification =
         stream_array(rewind_file(&mut file)?, list_name, |records| compare_records(&statement, records))??;
@@ -166,12 +168,12 @@ fn replay_logs(
 ) -> Result<(Snapshot, Vec<FirmHistory>), VerifyError> {
     // The empty name is a temporary database that spills to disk.
     let connection = Connection::open("").map_err(ReportError::from)?;
-    // Only lists and imports use these indexes.
-    let sql = "BEGIN; DROP INDEX documents_by_status; DROP INDEX receivables_by_number_key;
-               DROP INDEX credits_and_reduced_invoices; DROP INDEX payments_by_time";
+    // Only lists use these indexes.
+    let sql = "BEGIN; DROP INDEX documents_by_status; DROP INDEX adjustments_by_time";
     create_tables(&connection).and_then(|()| connection.execute_batch(sql)).map_err(ReportError::from)?;
     let own_key = header.party.get_first_key();
-    let (mut records, mut histories, mut peer_keys) = (Vec::new(), Vec::new(), BTreeSet::new());
+    let (mut records, mut histories, mut final_times, mut peer_keys) =
+        (Vec::new(), Vec::new(), Vec::new(), BTreeSet::new());
     for ((agreement, log), index) in header.agreements.iter().zip(logs).zip(0..) {
         let [first_key, second_key] = agreement.firms.each_ref().map(|firm| firm.get_first_key());
         let peer_key = if first_key == own_key { second_key } else { first_key };
@@ -179,26 +181,28 @@ fn replay_logs(
         if !peer_keys.insert(peer_key) {
             return Err(build_error("it appears twice".into()));
         }
-        let (state, history) = replay_log(&connection, LinkId(index), own_key, peer_key, &log).map_err(build_error)?;
+        let assumed_final_at = agreement.assumed_final_at.map(|time| Time(time.as_microsecond()));
+        let (state, history) =
+            replay_log(&connection, LinkId(index), [own_key, peer_key], &log, assumed_final_at).map_err(build_error)?;
+        final_times.push(assumed_final_at);
         histories.push(history);
         records.push(TrustlineRecord::new(peer_key, state));
     }
-    Ok((
-        Snapshot { connection, own_key, generation: 0, trustlines: Trustline::from_records(own_key, records) },
-        histories,
-    ))
+    let mut trustlines = Trustline::from_records(own_key, records);
+    trustlines.iter_mut().zip(final_times).for_each(|(trustline, time)| trustline.assumed_final_at = time);
+    Ok((Snapshot { connection, own_key, generation: 0, trustlines }, histories))
 }
 
 /// Validates and allocates the entries of `log`, checks its signatures, and returns its state.
 fn replay_log(
     connection: &Connection,
     link: LinkId,
-    own_key: PublicKey,
-    peer_key: PublicKey,
+    [own_key, peer_key]: [PublicKey; 2],
     log: &SignedLog,
+    assumed_final_at: Option<Time>,
 ) -> Result<(TrustlineState, FirmHistory), String> {
     let (id, own_side) = (TrustlineId::from_keys(own_key, peer_key), Side::from_keys(own_key, peer_key));
-    let mut booked = BookedLog::new(connection, link, own_side, TrustlineState::new(id));
+    let mut booked = BookedLog::new(connection, (link, id, own_side), TrustlineState::new(id));
     let (mut documents, mut history) = (BTreeMap::new(), FirmHistory::new(own_key, peer_key));
     for (text, sequence) in log.entries.iter().zip(1..) {
         let mut replay_entry = || -> Result<(), Box<dyn std::error::Error>> {
@@ -212,7 +216,8 @@ fn replay_log(
         };
         replay_entry().map_err(|error| format!("entry {sequence}: {error}"))?;
     }
-    let state = booked.finish().map_err(|error| error.to_string())?;
+    let state =
+        booked.finish(assumed_final_at, &|key| Ok(documents.get(key).cloned())).map_err(|error| error.to_string())?;
     for (first_key, side) in [(own_key, own_side), (peer_key, own_side.get_opposite())] {
         let key = state.get_signing_key(side, first_key);
         if !key.verify(&state.head.get_signed_message(id), &log.signatures[side]) {

@@ -14,7 +14,7 @@ use crate::report::awaited::list_awaited_set_offs;
 use crate::report::journal::write_journal;
 use crate::report::{Absence, LedgerReader, LinkStatus, Period, Trustline};
 
-fn describe_attention(network: &Network, ledger: &MemoryLedger, status: LinkStatus) -> Vec<String> {
+pub(super) fn describe_attention(network: &Network, ledger: &MemoryLedger, status: LinkStatus) -> Vec<String> {
     let own_key = network.firms[0].identity.get_public_key();
     let (trustlines, filter) =
         (Trustline::from_records(own_key, ledger.read_trustlines().unwrap()), AttentionFilter::default());

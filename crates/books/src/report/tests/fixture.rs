@@ -18,7 +18,7 @@ use crate::report::statement::{Evidence, Format, Statement, StatementKind, State
 use crate::report::{Cursor, Projection, ReportError, Snapshot};
 
 /// 2027-01-01.
-const FIRST_DATE: i32 = 20_819;
+pub const FIRST_DATE: i32 = 20_819;
 
 pub struct Firm {
     pub identity: Identity,
@@ -41,6 +41,8 @@ pub struct Network {
     pub now: Time,
     /// The version whose rules the next entries have.
     pub ledger_version: u16,
+    /// Since when peers are blocked or written off.
+    pub departures: std::collections::BTreeMap<TrustlineId, Time>,
 }
 
 impl Network {
@@ -54,7 +56,7 @@ impl Network {
         };
         let firms = names.iter().zip(1..).map(create_firm).collect();
         let now = Time(i64::from(FIRST_DATE) * MICROSECONDS_PER_DAY);
-        let mut network = Self { firms, logs: Vec::new(), now, ledger_version: *LEDGER_VERSIONS.start() };
+        let mut network = Self { firms, now, ledger_version: 2, ..Self::default() };
         for peer in 1..names.len() {
             let replay = Replay::new(network.get_trustline_id(peer));
             network.logs.push(Log { firms: [0, peer], replay, entries: Vec::new() });
@@ -78,7 +80,11 @@ impl Network {
         self.logs[debtor.max(creditor) - 1].replay.state.get_debt(self.get_side(debtor, creditor))
     }
 
-    fn get_side(&self, firm: usize, peer: usize) -> Side {
+    pub fn get_state(&self, peer: usize) -> &TrustlineState {
+        &self.logs[peer - 1].replay.state
+    }
+
+    pub fn get_side(&self, firm: usize, peer: usize) -> Side {
         Side::from_keys(self.firms[firm].identity.get_public_key(), self.firms[peer].identity.get_public_key())
     }
 
@@ -94,7 +100,11 @@ impl Network {
         let entry = Entry {
             booked_at: self.now,
             origin,
-            rules: EntryRules::from_ledger_version(self.ledger_version),
+            rules: if self.ledger_version < 7 {
+                EntryRules::from_ledger_version(self.ledger_version)
+            } else {
+                EntryRules::Version7
+            },
             operation,
         };
         let is_held = log.replay.apply(&entry)?.is_held;
@@ -137,7 +147,7 @@ impl Network {
 
     pub fn read_books(&self, firm: usize) -> (MemoryLedger, Snapshot) {
         let ledger = self.build_ledger(firm);
-        let snapshot = self.firms[firm].projection.catch_up(&ledger, None).unwrap();
+        let snapshot = self.firms[firm].projection.catch_up(&ledger, &self.departures).unwrap();
         (ledger, snapshot)
     }
 

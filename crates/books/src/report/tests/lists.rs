@@ -268,23 +268,6 @@ fn books_that_overflow_the_write_buffer_equal_those_built_in_steps() {
 }
 
 #[test]
-fn catching_up_with_one_link_leaves_the_others_for_later() {
-    let mut network = Network::new(&["Mill", "Bakery", "Deli", "Kiosk"]);
-    let catch_up_link = |network: &Network| {
-        let (ledger, links) = (network.build_ledger(0), [LinkId(1), LinkId(7)].into());
-        (network.firms[0].projection.catch_up(&ledger, Some(&links)).unwrap(), ledger)
-    };
-    assert_eq!(catch_up_link(&network).0.trustlines.len(), 3, "the first call checks all links");
-    (1..=3).for_each(|peer| network.issue_document(0, peer, &format!("S{peer}"), build_invoice(30, 10)));
-    network.append_lift(0, 2, 1, 10);
-
-    let (snapshot, _) = catch_up_link(&network);
-    assert_eq!(Vec::from_iter(snapshot.trustlines.iter().map(|trustline| trustline.link)), [LinkId(1)]);
-    let expected = ["S1 30.00 0.00 open", "S2 20.00 0.00 partly_paid", "S3 30.00 0.00 open"];
-    assert_eq!(network.describe_invoices(0), expected);
-}
-
-#[test]
 fn corrupt_books_are_rebuilt() {
     let network = create_network();
     std::fs::write(network.firms[0].directory.path().join("ledger.sqlite-books"), [7; 8192]).unwrap();

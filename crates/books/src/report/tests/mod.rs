@@ -13,4 +13,6 @@ mod lists;
 mod memory_ledger;
 mod notices;
 mod numbered_exports;
+mod open_amounts;
+mod provisional;
 mod references;

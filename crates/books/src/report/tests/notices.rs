@@ -41,7 +41,7 @@ pub(super) fn export_rows(network: &Network, query: &str) -> Result<Vec<String>,
     let statuses = &vec![super::completeness::build_synced_status(0); 2];
     let scope = ExportScope { link: None, period: parse_query(query), statuses, now: network.now };
     check_completeness(&snapshot, &ledger, &scope, options)?;
-    let plan = exports.plan_export(&snapshot, &scope, Default::default())?;
+    let plan = exports.plan_export(&snapshot, &ledger, &scope, Default::default())?;
     plan.write_file(&snapshot, &ledger, &parse_query(query), &mut output)?;
     let format_prefix = |peer| format!("SO-{:.12}", network.get_trustline_id(peer).to_string());
     let text = String::from_utf8(output).unwrap().replace(&format_prefix(1), "A").replace(&format_prefix(2), "B");

@@ -24,7 +24,7 @@ fn request_export(
     let statuses = &vec![status; snapshot.trustlines.len()];
     let scope = &ExportScope { link: None, period: build_period(first_day, last_day), statuses, now: get_noon(today) };
     let request = ExportRequest { is_recorded: true, is_recovering: false, earlier };
-    let plan = exports.plan_export(&snapshot, scope, request)?;
+    let plan = exports.plan_export(&snapshot, &ledger, scope, request)?;
     plan.write_file(&snapshot, &ledger, &parse_query("layout=xero"), &mut rows)?;
     exports.0.extend(serde_json::from_value::<Option<_>>(json!(plan.new_record)).unwrap());
     let describe_row = |row: &str| {
@@ -166,10 +166,10 @@ fn backdated_entries_of_a_new_trustline_are_in_the_next_period() {
 
 #[test]
 fn export_of_a_node_that_may_lack_trustlines_moves_none_of_their_entries() {
-    let (snapshot, mut network) = (Network::new(&NAMES[..1]).read_books(0).1, create_network());
+    let ((ledger, snapshot), mut network) = (Network::new(&NAMES[..1]).read_books(0), create_network());
     let scope = &ExportScope { link: None, period: build_period(1, 2), statuses: &[], now: get_noon(3) };
     let request = ExportRequest { is_recorded: true, is_recovering: true, earlier: None };
-    let record = SetOffExports::default().plan_export(&snapshot, scope, request).unwrap().new_record;
+    let record = SetOffExports::default().plan_export(&snapshot, &ledger, scope, request).unwrap().new_record;
     network.append_lift(0, 1, 1, 30);
     assert_eq!(export_days(&network, &mut SetOffExports(Vec::from_iter(record)), [1, 2, 6]), ["01 30.00 S1"]);
 }

@@ -170,7 +170,8 @@ async fn export_notices(
         if trustline_id.is_none() {
             snapshot.check_set_off_currency(&currency, period)?;
         }
-        let plan = exports.plan_export(snapshot, scope, ExportRequest { is_recorded, is_recovering, earlier })?;
+        let plan =
+            exports.plan_export(snapshot, ledger, scope, ExportRequest { is_recorded, is_recovering, earlier })?;
         plan.write_file(snapshot, ledger, &options, output)?;
         output.flush()?;
         if let Some(record) = plan.new_record {

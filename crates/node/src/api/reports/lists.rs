@@ -2,6 +2,7 @@
 
 use axum::extract::State;
 use serde::Serialize;
+use sinbrook_books::report::adjustments::{self, ListedAdjustment};
 use sinbrook_books::report::attention::{self, AttentionFilter, AttentionItem, NodeStatus};
 use sinbrook_books::report::cleared::{self, ClearedPage, ClearedQuery};
 use sinbrook_books::report::history::{self, HistoryEvent};
@@ -34,6 +35,7 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
     OpenApiRouter::new()
         .routes(routes!(list_invoices))
         .routes(routes!(list_credits))
+        .routes(routes!(list_adjustments))
         .routes(routes!(list_history))
         .routes(routes!(list_notices))
         .routes(routes!(list_holds))
@@ -93,6 +95,20 @@ async fn list_credits(
 ) -> Result<Json<CheckedPage<Page<ListedCredit>>>, ApiError> {
     read_page(state, page, filter.trustline_id, move |snapshot, _, cursor, limit| {
         lists::list_credits(snapshot, &filter, &credit_filter, cursor, limit)
+    })
+    .await
+}
+
+/// List what statements of open amounts have changed of invoices and credits, newest first
+#[utoipa::path(get, path = "/v1/adjustments", tag = "books", params(Filter, PageQuery),
+    responses((status = 200, body = CheckedPage<Page<ListedAdjustment>>)))]
+async fn list_adjustments(
+    State(state): State<AppState>,
+    Query(filter): Query<Filter>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<CheckedPage<Page<ListedAdjustment>>>, ApiError> {
+    read_page(state, page, filter.trustline_id, move |snapshot, _, cursor, limit| {
+        adjustments::list_adjustments(snapshot, &filter, cursor, limit)
     })
     .await
 }
