@@ -39,6 +39,8 @@ pub struct AccountSummary {
     pub pending_amount: Amount,
     /// The number of pending credits and questions.
     pub pending_count: u32,
+    /// The number of those that the creditor has issued.
+    pub creditor_pending_count: u32,
     /// The number of questions.
     pub question_count: u32,
     /// What awaits a [`DocumentBody::ApproveIncrease`](crate::DocumentBody::ApproveIncrease), or exceeds its invoice.
@@ -123,6 +125,7 @@ impl TrustlineState {
             credit: items.credit[creditor].get_amount(),
             pending_amount: account.pending.get_amount(),
             pending_count: account.pending_counts.0.iter().sum(),
+            creditor_pending_count: account.pending_counts[creditor],
             question_count: account.question_count,
             increase_amount: items.sum_cause(creditor, Cause::Increase).get_amount(),
             over_limit: self.get_over_limit_amount(creditor.get_opposite()).max(Amount::ZERO),

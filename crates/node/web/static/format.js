@@ -77,3 +77,13 @@ export function formatDocument({ kind, number }) {
 export function formatAwaitedAmount(amount) {
   return amount === "0.00" ? "" : `; ${formatAmount(amount)} more is set off, awaiting the other firm`;
 }
+
+/** @param {string} amount What lifts have cancelled, and may still restore. Returns a further clause. */
+export function formatProvisionalAmount(amount) {
+  return amount === "0.00" ? "" : `; ${formatAmount(amount)} more is set off provisionally`;
+}
+
+/** @param {string} amount Returns false for zero. */
+export function formatOptionalAmount(amount) {
+  return amount !== "0.00" && formatAmount(amount);
+}

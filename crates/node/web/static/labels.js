@@ -11,6 +11,7 @@ const LABELS = {
   allow_stale: "Include firms whose figures may be out of date",
   clearing_account: "Clearing account",
   complete: "The export lists all open invoices",
+  corrections: "Allow corrections",
   daily_approval_limit: "Approve per day",
   delay_hours: "Hours to wait after an invoice",
   due_date: "Due date",

@@ -50,7 +50,7 @@ for (const [kind, fields] of Object.entries({
     const { mill, bakery, id } = await startWithInvoice();
     await bakery.node.issueDocument(id, "announcement", "T-1", { invoices: ["M-1"] });
     await mill.node.issueDocument(id, kind, "P-1", { amount: "400", ...fields });
-    await mill.clickButton("Confirm receipt", mill.getRow("Needs attention", /T-1.*600\.00/));
+    await mill.clickButton("Confirm receipt", mill.getRow("Payments on their way", /T-1.*600\.00/));
     assert.equal(await mill.page.getByLabel("Amount").inputValue(), "");
     await mill.waitForText("dialog", /1,000\.00 was announced.*600\.00/);
   });

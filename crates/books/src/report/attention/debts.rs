@@ -34,13 +34,15 @@ impl Collector<'_> {
     /// Adds the items about the invoices of `creditor`.
     pub(super) fn add_account(&mut self, trustline: &Trustline, creditor: Side) {
         let (account, name) = (trustline.record.state.get_account(creditor), trustline.get_peer_label());
-        let AccountSummary { credit, question_count, increase_amount, paid_set_off_amount, .. } = account;
+        let AccountSummary { credit, increase_amount, paid_set_off_amount, .. } = account;
         let (is_creditor, order) = (creditor == trustline.side, i64::from(trustline.link.0) * 2 + creditor as i64);
         let mut add_item =
             |kind, amount, message| self.add_item(order, AttentionItem::new(kind, trustline, amount, message));
-        if is_creditor && question_count > 0 {
-            let message = format!("Bank transactions of {name} that you must record or dismiss: {question_count}.");
-            add_item(AttentionKind::OpenQuestion, None, message);
+        // With the source `typed`, nothing else books a pending credit.
+        let count = if account.source == Source::Typed { account.creditor_pending_count } else { account.question_count };
+        if is_creditor && count > 0 {
+            let message = format!("Bank transfers of {name} that need a decision: {count}.");
+            add_item(AttentionKind::OpenTransfer, None, message);
         }
         if !is_creditor && increase_amount > Amount::ZERO {
             let message = format!(

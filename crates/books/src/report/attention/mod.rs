@@ -71,8 +71,8 @@ pub enum AttentionKind {
     WithdrawnDocumentSaved,
     /// The upgrade from release 0.1.0 ends an announcement whose invoices are paid or set off.
     UncoveredAnnouncement,
-    /// Bank transactions await a decision.
-    OpenQuestion,
+    /// A bank transfer needs a decision.
+    OpenTransfer,
     /// A statement of the creditor has raised open amounts, which are not set off until this firm approves them.
     IncreaseAwaitsApproval,
     /// Receivables are out of clearing until this firm imports a current file. The item concerns all trustlines.
@@ -208,7 +208,7 @@ pub fn list_attention(
         use AttentionKind::*;
         let is_hidden = |kind| {
             let is_kept =
-                matches!(kind, DuplicateNode | LogConflict | LostEntries | DeadlineNear | OpenQuestion | Overpayment);
+                matches!(kind, DuplicateNode | LogConflict | LostEntries | DeadlineNear | OpenTransfer | Overpayment);
             status.is_written_off && !is_kept && kind != WrittenOffPeerOnline
         };
         collector.rows.extract_if(row_count.., |(_, item)| is_hidden(item.kind)).for_each(drop);

@@ -69,12 +69,13 @@ export function parseSetOffValues({ enabled, after_due_date, delay_hours, ...oth
 }
 
 /** @param {SetOffControl} terms */
-export function describeSetOffTerms({ enabled, after_due_date, delay_hours }) {
+export function describeSetOffTerms({ enabled, after_due_date, delay_hours, corrections }) {
   if (!enabled) return "No set-offs";
   const conditions = [after_due_date && "the due date", delay_hours > 0 && formatCount(delay_hours, "hour")].filter(
     Boolean,
   );
-  return conditions.length > 0 ? `Not before ${conditions.join(", nor before ")}` : "At once";
+  const start = conditions.length > 0 ? `Not before ${conditions.join(", nor before ")}` : "At once";
+  return corrections === false ? `${start}, without corrections` : start;
 }
 
 /**
@@ -109,17 +110,36 @@ export function createLimitsButton(id) {
 
 /** @param {string} id */
 export function createSetOffTermsButton(id) {
-  const note = "A set-off is final. The stricter of the two firms' terms applies, to the debts of both.";
+  const note = "The stricter of the two firms' terms applies, to the debts of both.";
   return createTermsButton(
     id,
     { name: "set-off terms", note, route: "set-off" },
-    ({ own, pending_changes }) =>
-      listSetOffFields({
+    ({ own, pending_changes }) => [
+      ...listSetOffFields({
         ...own.set_off,
         ...pending_changes,
         enabled: pending_changes.set_off_enabled ?? own.set_off.enabled,
       }),
-    (changes) => parseSetOffValues(changes).set_off,
+      {
+        name: "corrections",
+        type: "checkbox",
+        value: pending_changes.corrections ?? own.set_off.corrections,
+        hint: "A set-off stays provisional until midnight UTC, so that a better loop can replace it. That clears more.",
+      },
+    ],
+    (changes) => ({ ...parseSetOffValues(changes).set_off, corrections: JSON.parse(changes.corrections ?? "null") }),
+  );
+}
+
+/** @param {Trustline} trustline One with a provisional amount. */
+export function createFinalizeButton(trustline) {
+  const content = {
+    title: `Finalize the set-offs with ${formatFirm(trustline)}?`,
+    note: "The provisional amount then pays invoices and is on today's notice. No later loop can restore it.",
+    submitLabel: "Finalize",
+  };
+  return createFormButton("Finalize now", content, async () =>
+    reportReceipt("The final set-off", await sendJson("POST", `/v1/trustlines/${trustline.id}/finalize`, {})),
   );
 }
 

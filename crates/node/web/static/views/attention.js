@@ -4,14 +4,14 @@ import { createRestoreButton } from "../actions/clearing.js";
 import { createLimitsButton } from "../actions/trustlines.js";
 import { getJson, MAX_PAGE_SIZE } from "../api.js";
 import { downloadFile } from "../components/download.js";
-import { createTaskButton } from "../components/form.js";
+import { createTaskButton, createWriteButton } from "../components/form.js";
 import { createTrustlineLink } from "../components/list.js";
 import { createLiveRegion, refreshRegions } from "../components/live-region.js";
 import { createBadge, createBox, createButton, createElement, createNote } from "../dom.js";
 import { formatAmount, parseCents } from "../format.js";
 import { translateMessage } from "../labels.js";
 import { listInvoiceButtons, loadInvoices } from "./documents.js";
-import { listHoldButtons, loadHolds } from "./holds.js";
+import { loadHolds } from "./holds.js";
 
 /** @import { AttentionItem } from "#api" */
 
@@ -36,6 +36,7 @@ function createRow(record, kind, message, buttons) {
 /** @param {AttentionItem} item */
 function createItemButton({ kind, trustline_id }) {
   if (kind === "restored") return createRestoreButton();
+  if (kind === "outdated_source") return createWriteButton("Import", () => location.assign("#/import"));
   if (!trustline_id) return false;
   if (kind === "over_limit") return createLimitsButton(trustline_id);
   if (kind === "split_lift") {
@@ -49,38 +50,45 @@ function createItemButton({ kind, trustline_id }) {
   );
 }
 
+/** @param {import("#api").ListedInvoice} invoice */
+const findIncrease = ({ causes }) => causes.find(({ cause }) => cause === "increase");
+
 /** @param {number} limit */
 function loadPages(limit) {
   return Promise.all([
     loadInvoices({ direction: "payable", status: "awaiting_approval", limit }),
-    loadHolds({ direction: "receivable", reason: "payment", limit }),
+    loadHolds({ reason: "payment", limit: MAX_PAGE_SIZE }),
     /** @type {Promise<import("#api").Page_AttentionItem>} */ (getJson("/v1/attention", { limit })),
   ]);
 }
 
 /**
- * Lists what is urgent, then what one click resolves, then the rest. A held amount that has its own rows is left out.
+ * Lists what is urgent, then what one click resolves, then the rest. An amount that has its own rows is left out,
+ * and so is one that only announced payments hold, which are routine.
  * @param {Awaited<ReturnType<typeof loadPages>>} pages
  */
 function listRows([{ items: invoices }, { items: payments }, { items }]) {
   const createItemRow = (/** @type {AttentionItem} */ item) =>
     createRow(item, item.kind, translateMessage(item.message), [createItemButton(item)]);
   const hasOwnRows = (/** @type {AttentionItem} */ { trustline_id, amount }) =>
-    [invoices, payments].some((rows) => {
+    [invoices, payments, increases].some((rows) => {
       const amounts = rows.filter((row) => row.trustline_id === trustline_id).map((row) => parseCents(row.amount));
       return amount && amounts.reduce((sum, cents) => sum + cents, 0n) === parseCents(amount);
     });
-  const otherItems = items.filter((item) => item.kind !== "held" || !hasOwnRows(item));
+  const increases = invoices.flatMap((invoice) =>
+    findIncrease(invoice) ? { ...invoice, ...findIncrease(invoice) } : [],
+  );
+  const otherItems = items.filter(
+    (item) => !["held", "increase_awaits_approval"].includes(item.kind) || !hasOwnRows(item),
+  );
   return [
     ...otherItems.filter(({ kind }) => URGENT_KINDS.includes(kind)).map(createItemRow),
     ...invoices.map((invoice) => {
-      const message = `Invoice ${invoice.number} for ${formatAmount(invoice.amount)} exceeds your daily approval.`;
+      const increase = findIncrease(invoice);
+      const message = increase
+        ? `The open amount of invoice ${invoice.number} was raised by ${formatAmount(increase.amount)} to ${formatAmount(invoice.remainder)}.`
+        : `Invoice ${invoice.number} for ${formatAmount(invoice.amount)} exceeds your daily approval.`;
       return createRow(invoice, invoice.status, message, listInvoiceButtons(invoice));
-    }),
-    ...payments.map((hold) => {
-      const rest = hold.amount === hold.original_amount ? "" : ` ${formatAmount(hold.amount)} of it is still open.`;
-      const message = `Bank payment ${hold.number} of ${formatAmount(hold.original_amount)} is announced.${rest}`;
-      return createRow(hold, hold.reason, message, listHoldButtons(hold));
     }),
     ...otherItems.filter(({ kind }) => !URGENT_KINDS.includes(kind)).map(createItemRow),
   ];
@@ -97,7 +105,7 @@ export function createAttentionList() {
     ({ pages }) => {
       const rows = listRows(pages);
       if (rows.length === 0) return [createBox("empty", "Nothing needs your attention.")];
-      const hasMore = limit < MAX_PAGE_SIZE && (rows.length > limit || pages.some((page) => page.next_cursor));
+      const hasMore = limit < MAX_PAGE_SIZE && (rows.length > limit || pages[0].next_cursor || pages[2].next_cursor);
       return [...rows.slice(0, limit), hasMore && createBox("pager", createTaskButton("Show more", showMore))];
     },
   );

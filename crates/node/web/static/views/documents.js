@@ -13,13 +13,22 @@ import {
 import { createLiveRegion } from "../components/live-region.js";
 import { createTabs } from "../components/tabs.js";
 import { createBadge, createButton, createCard, createFacts, createPageHeading } from "../dom.js";
-import { formatAmount, formatDocument, formatFirm, formatKeyword, formatTime } from "../format.js";
+import {
+  formatAmount,
+  formatDocument,
+  formatFirm,
+  formatKeyword,
+  formatOptionalAmount,
+  formatTime,
+} from "../format.js";
+import { describeCauses } from "./debt-accounts.js";
 import { createLoaderWithQueued, createOutboxCards, listQueuedMarks } from "./outbox.js";
 
-/** @import { HistoryEvent, ListedCredit, ListedInvoice, QueuedDocument } from "#api" */
+/** @import { HistoryEvent, ListedAdjustment, ListedCredit, ListedInvoice, QueuedDocument } from "#api" */
 /** @import { Column } from "../components/list.js" */
 /** @typedef {import("./outbox.js").WithQueued<ListedInvoice>} Invoice */
 
+const DIRECTION_FILTER = { "": "Both directions", receivable: "Receivable", payable: "Payable" };
 const STATUS_FILTER = {
   "": "Any status",
   unpaid: "Unpaid",
@@ -46,12 +55,31 @@ const CREDIT_KINDS = {
     dateTitle: "Value date",
     emptyText: "No set-off has an unapplied part.",
   },
+  stated_credit: {
+    directions: { receivable: "Received", payable: "Paid" },
+    dateTitle: "Value date",
+    emptyText: "No list of open items shows an unapplied credit.",
+  },
 };
+
+/** The names of the events of holds, by their reason and kind. @type {Record<string, string>} */
+const HOLD_EVENT_LABELS = {
+  "payment hold": "Announced payment",
+  "payment release": "End of announced payment",
+  "dispute hold": "Dispute",
+  "dispute release": "End of dispute",
+};
+
+/** @param {HistoryEvent} event */
+function describeEvent(event) {
+  const label = HOLD_EVENT_LABELS[`${event.reason} ${event.kind}`];
+  return label ? `${label} ${event.number.replace(/^Dispute /, "")}` : formatDocument(event);
+}
 
 /** @type {Column<HistoryEvent>[]} */
 const HISTORY_COLUMNS = [
   { title: "Booked", style: "nowrap", render: ({ booked_at }) => formatTime(booked_at) },
-  { title: "Event", render: formatDocument },
+  { title: "Event", render: describeEvent },
   createAmountColumn("Amount", "amount"),
   createAmountColumn("Remainder", "remainder"),
 ];
@@ -113,7 +141,9 @@ async function loadInvoiceFacts(invoice, cursor) {
     "Issue date": current.issue_date,
     "Due date": current.due_date,
     Remainder: formatAmount(current.remainder),
-    Held: current.held_amount !== "0.00" && formatAmount(current.held_amount),
+    "Provisionally set off": formatOptionalAmount(current.provisional),
+    Held: formatOptionalAmount(current.held_amount),
+    ...describeCauses(current.causes),
     Status: formatKeyword(current.status),
   };
 }
@@ -129,14 +159,14 @@ function createInvoiceList(trustline_id) {
     { title: "Due", style: "nowrap", render: ({ due_date }) => due_date },
     createAmountColumn("Amount", "amount"),
     createAmountColumn("Remainder", "remainder"),
+    { title: "Provisional", style: "number", render: ({ provisional }) => formatOptionalAmount(provisional) },
     { title: "Status", render: ({ status }) => createBadge(status) },
     createButtonColumn(listInvoiceButtons),
   ];
-  const direction = { "": "Both directions", receivable: "Receivable", payable: "Payable" };
   return createList({
     load: (query) => loadInvoices({ ...query, trustline_id }),
     columns,
-    filters: { direction, status: STATUS_FILTER },
+    filters: { direction: DIRECTION_FILTER, status: STATUS_FILTER },
     emptyText: "No invoices.",
   });
 }
@@ -164,12 +194,30 @@ function createCreditList(kind, trustline_id) {
   return createList({ load, columns, filters: { direction: { "": "Both directions", ...directions } }, emptyText });
 }
 
+/** @param {string} [trustline_id] */
+function createAdjustmentList(trustline_id) {
+  /** @type {Column<ListedAdjustment>[]} */
+  const columns = [
+    ...listFirmColumns(trustline_id),
+    { title: "Number", render: ({ number }) => number },
+    { title: "Direction", style: "nowrap", render: ({ direction }) => formatKeyword(direction) },
+    { title: "Booked", style: "nowrap", render: ({ booked_at }) => formatTime(booked_at) },
+    createAmountColumn("Change", "amount"),
+    createAmountColumn("Remainder", "remainder"),
+  ];
+  const emptyText = "No list of open items has changed an invoice.";
+  const load = createApiLoader("/v1/adjustments", { trustline_id });
+  return createList({ load, columns, filters: { direction: DIRECTION_FILTER }, emptyText });
+}
+
 /** @param {string} [trustline_id] Shows only this trustline's documents. */
 export function createDocumentsCard(trustline_id) {
   const tabs = createTabs({
     Invoices: () => [createInvoiceList(trustline_id)],
     "Credit notes": () => [createCreditList("credit_note", trustline_id)],
     Payments: () => [createCreditList("payment", trustline_id)],
+    Adjustments: () => [createAdjustmentList(trustline_id)],
+    "Stated credits": () => [createCreditList("stated_credit", trustline_id)],
     "Unapplied set-offs": () => [createCreditList("set_off", trustline_id)],
   });
   return createCard("Saved documents", tabs);

@@ -6,11 +6,13 @@ import { createAcceptButton, createInviteButton } from "../actions/invitations.j
 import { getJson, MAX_PAGE_SIZE } from "../api.js";
 import { createClearedChart } from "../components/cleared-chart.js";
 import { createWriteButton } from "../components/form.js";
+import { createAmountColumn, createButtonColumn, createList, listFirmColumns } from "../components/list.js";
 import { createLiveRegion } from "../components/live-region.js";
 import { createTrustlineDiagram } from "../components/trustline-diagram.js";
 import { createBox, createCard, createFigure, createNote, createPageHeading } from "../dom.js";
-import { formatAmount, formatAwaitedAmount, formatCount } from "../format.js";
+import { formatAmount, formatAwaitedAmount, formatCount, formatProvisionalAmount } from "../format.js";
 import { createAttentionList } from "./attention.js";
+import { listHoldButtons, loadHolds } from "./holds.js";
 
 /** @import { ClearedPage as Cleared, Clearing, Status, Trustline } from "#api" */
 /** @import { Page } from "../api.js" */
@@ -44,6 +46,11 @@ function createFirstStepCard() {
   return createCard("First step", createNote(note), createBox("buttons", createInviteButton(), createAcceptButton()));
 }
 
+/** @param {import("#api").SetOffShare} share Returns a further clause, if set-offs have fallen on paid invoices. */
+function describeShare({ paid_twice, paid_twice_percent }) {
+  return paid_twice === "0.00" ? "" : `; ${formatAmount(paid_twice)} (${paid_twice_percent}%) of them had been paid`;
+}
+
 /** @param {[Status, Clearing, Cleared]} data */
 function renderFigures([status, clearing, { cleared, credit_freed }]) {
   const { connected_count, trustline_count, pending_count } = status;
@@ -56,17 +63,40 @@ function renderFigures([status, clearing, { cleared, credit_freed }]) {
     createFigure(
       "Owed to you",
       formatAmount(status.receivable),
-      `Open receivables${writtenOff}${formatAwaitedAmount(status.receivable_awaiting_peer)}`,
+      `Open receivables${writtenOff}${formatProvisionalAmount(status.receivable_provisional)}${formatAwaitedAmount(status.receivable_awaiting_peer)}`,
     ),
     createFigure(
       "You owe",
       formatAmount(status.payable),
-      `Open payables${formatAwaitedAmount(status.payable_awaiting_peer)}`,
+      `Open payables${formatProvisionalAmount(status.payable_provisional)}${formatAwaitedAmount(status.payable_awaiting_peer)}`,
     ),
-    createFigure("Debt cleared", formatAmount(cleared), "Receivables set off"),
-    createFigure("Credit freed", formatAmount(credit_freed), "Payables set off"),
+    createFigure(
+      "Debt cleared",
+      formatAmount(cleared),
+      `Receivables set off${describeShare(status.receivable_set_offs)}`,
+    ),
+    createFigure(
+      "Credit freed",
+      formatAmount(credit_freed),
+      `Payables set off${describeShare(status.payable_set_offs)}`,
+    ),
   );
   return [createBox("muted", facts.join(" · ")), figures, trustline_count === 0 && createFirstStepCard()];
+}
+
+/** The card is hidden while no customer has announced a payment. */
+function createIncomingPaymentsCard() {
+  /** @type {import("../components/list.js").Column<import("./holds.js").Hold>[]} */
+  const columns = [
+    ...listFirmColumns(),
+    { title: "Reference", render: ({ number }) => number },
+    createAmountColumn("Announced", "original_amount"),
+    createAmountColumn("Still open", "amount"),
+    createButtonColumn(listHoldButtons),
+  ];
+  const load = (/** @type {import("../api.js").Query} */ query) =>
+    loadHolds({ ...query, direction: "receivable", reason: "payment" });
+  return createCard("Payments on their way", createList({ load, columns, hasToolbar: false }));
 }
 
 export function createHomeView() {
@@ -98,6 +128,7 @@ export function createHomeView() {
       renderFigures,
     ),
     createBox("columns", createCard("Cleared over time", chart), createCard("Needs attention", createAttentionList())),
+    createIncomingPaymentsCard(),
     createCard(
       "Your trustlines",
       createLiveRegion(loadLargestDebts, (data) => [createTrustlineDiagram(...data)]),

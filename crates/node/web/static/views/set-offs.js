@@ -22,7 +22,9 @@ import { formatKeyword, formatTime } from "../format.js";
 const MIN_WAITING_SECONDS = 60;
 
 /** @param {ReservationItem} reservation */
-function describeWaiting({ awaited_peer_name, deadline, is_deadline_near }) {
+function describeWaiting({ awaited_peer_name, deadline, is_deadline_near, is_unlocked }) {
+  if (is_unlocked && !is_deadline_near)
+    return "It is cancelled, and the amount is free again. An absent firm can still complete it.";
   if (!(is_deadline_near && deadline))
     return `It finishes by itself when ${awaited_peer_name} and the firms behind it are online.`;
   return `Keep your node running and connected until ${formatTime(deadline)}, or you can lose this amount. Ask ${awaited_peer_name} to start theirs.`;
@@ -48,7 +50,10 @@ export function createNoticesCard(trustline_id) {
     createAmountColumn("Receivables", "receivable"),
     createAmountColumn("Payables", "payable"),
     createAmountColumn("Netted both ways", "bilateral"),
-    { title: "State", render: ({ is_final }) => createBadge(is_final ? "final" : "provisional") },
+    {
+      title: "State",
+      render: ({ is_final }) => (is_final ? createBadge("final") : createBadge("provisional", "Can still grow")),
+    },
     createButtonColumn(({ trustline_id, date }) => [
       createTaskButton("Download", () =>
         downloadFile("GET", "/v1/statements/notices", { trustline_id, from: date, to: date, format: "html" }),
@@ -56,9 +61,9 @@ export function createNoticesCard(trustline_id) {
     ]),
   ];
   const note = createNote(
-    "One for each firm and day, equal at both ends, with the invoices that it paid. Today's can still grow.",
+    "One for each firm and day, equal at both ends, with the invoices that it paid. Provisional set-offs join it once they are final.",
   );
-  const emptyText = trustline_id ? undefined : "Nothing has been set off yet.";
+  const emptyText = trustline_id ? undefined : "No set-off is final yet.";
   return createCard(
     "Set-off notices",
     note,

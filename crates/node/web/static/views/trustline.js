@@ -7,6 +7,7 @@ import {
   createAddressButton,
   createCloseOrReopenButton,
   createConsentButton,
+  createFinalizeButton,
   createLimitsButton,
   createSetOffTermsButton,
   createWriteOffButton,
@@ -23,8 +24,16 @@ import {
   createFigure,
   createPageHeading,
 } from "../dom.js";
-import { formatAmount, formatAwaitedAmount, formatFirm, formatTime } from "../format.js";
+import {
+  formatAmount,
+  formatAwaitedAmount,
+  formatFirm,
+  formatOptionalAmount,
+  formatProvisionalAmount,
+  formatTime,
+} from "../format.js";
 import { getLabel, translateMessage } from "../labels.js";
+import { listAccountCards } from "./debt-accounts.js";
 import { createDocumentsCard } from "./documents.js";
 import { createHoldsCard } from "./holds.js";
 import { createOutboxCards } from "./outbox.js";
@@ -38,18 +47,20 @@ import { describeClearingState, listTrustlineBadges } from "./trustlines.js";
 /** @param {Trustline} trustline */
 function createFigures(trustline) {
   const { receivable, payable, written_off, cleared, receivable_limit, payable_limit, own, peer } = trustline;
-  const [awaitedReceivable, awaitedPayable] = [trustline.receivable_awaiting_peer, trustline.payable_awaiting_peer].map(
-    formatAwaitedAmount,
+  const [receivableNote, payableNote] = /** @type {const} */ (["receivable", "payable"]).map(
+    (name) =>
+      formatProvisionalAmount(trustline[`${name}_provisional`]) +
+      formatAwaitedAmount(trustline[`${name}_awaiting_peer`]),
   );
-  const [hasPayable, isWrittenOff] = [payable !== "0.00" || awaitedPayable !== "", written_off !== "0.00"];
+  const [hasPayable, isWrittenOff] = [payable !== "0.00" || payableNote !== "", written_off !== "0.00"];
   const describeTerms = (/** @type {string} */ ownSetting, /** @type {string} */ peerSetting) =>
     `You set ${formatAmount(ownSetting)}, they set ${formatAmount(peerSetting)}`;
   return createBox(
     "figures",
     (receivable !== "0.00" || !(hasPayable || isWrittenOff)) &&
-      createFigure("Owes you", formatAmount(receivable), `${formatAmount(peer.held)} held${awaitedReceivable}`),
-    isWrittenOff && createFigure("Written off", formatAmount(written_off), `Still in the balance${awaitedReceivable}`),
-    hasPayable && createFigure("You owe", formatAmount(payable), `${formatAmount(own.held)} held${awaitedPayable}`),
+      createFigure("Owes you", formatAmount(receivable), `${formatAmount(peer.held)} held${receivableNote}`),
+    isWrittenOff && createFigure("Written off", formatAmount(written_off), `Still in the balance${receivableNote}`),
+    hasPayable && createFigure("You owe", formatAmount(payable), `${formatAmount(own.held)} held${payableNote}`),
     createFigure(
       getLabel("granted_limit"),
       formatAmount(receivable_limit),
@@ -61,6 +72,20 @@ function createFigures(trustline) {
       describeTerms(own.accepted_limit, peer.granted_limit),
     ),
     createFigure("Set off in loops", formatAmount(cleared), "In both directions, so far"),
+  );
+}
+
+/** @param {Trustline} trustline */
+function createProvisionalLine(trustline) {
+  const { provisional, cut_off, block, write_off } = trustline;
+  const subject = `${formatAmount(provisional.replace("-", ""))} of ${provisional.startsWith("-") ? "your" : "their"} debt`;
+  const end = cut_off ? `A better loop may replace that until ${formatTime(cut_off)}.` : "";
+  const text = `${subject} is set off. ${block || write_off ? "Your reports show that as final." : end}`;
+  return createBox(
+    "buttons muted",
+    createBadge("provisional"),
+    createElement("span", {}, text),
+    createFinalizeButton(trustline),
   );
 }
 
@@ -87,6 +112,7 @@ function renderSummary(trustline) {
       createBadge(trustline.clearing.state, describeClearingState(trustline)),
       createElement("span", {}, trustline.clearing.message),
     ),
+    trustline.provisional !== "0.00" && createProvisionalLine(trustline),
     createBox(
       "buttons",
       open && createDocumentButton("invoice", subject),
@@ -106,8 +132,9 @@ function createSetOffTermsCard(trustline) {
     Yours: describeSide(own),
     Theirs: describeSide(peer),
     "Can be set off now": formatAmount(clearing.amount),
-    "Not yet": debtor.immature !== "0.00" && formatAmount(debtor.immature),
-    "Under way": reserved !== "0.00" && formatAmount(reserved),
+    "Not yet": formatOptionalAmount(debtor.immature),
+    "Under way": formatOptionalAmount(reserved),
+    "Awaiting an absent firm": formatOptionalAmount(trustline.unlocked),
   });
   return createCard(
     "Set-off terms",
@@ -148,6 +175,7 @@ export function createTrustlineView(id) {
   const load = () => getJson(`/v1/trustlines/${id}`);
   return [
     createLiveRegion(load, renderSummary),
+    createLiveRegion(load, listAccountCards),
     ...createOutboxCards(id),
     createTransfersCard(id),
     createHoldsCard(id),

@@ -13,7 +13,7 @@ import {
 } from "../components/list.js";
 import { createAge, createLiveRegion } from "../components/live-region.js";
 import { createBadge, createBox, createCard, createElement, createNote, createPageHeading } from "../dom.js";
-import { formatAmount, formatCount, formatTime } from "../format.js";
+import { formatCount, formatOptionalAmount, formatTime } from "../format.js";
 import { getLabel } from "../labels.js";
 
 /** @import { OwnAddresses, OwnKeys, InvitationItem, Trustline } from "#api" */
@@ -61,18 +61,19 @@ export function listTrustlineBadges({ open, connection, closed_by, write_off, bl
   ];
 }
 
-/** @param {string} amount */
-const formatIfPositive = (amount) => amount !== "0.00" && formatAmount(amount);
-
 /** @type {Column<Trustline>[]} */
 const TRUSTLINE_COLUMNS = [
   { title: "Firm", render: ({ id, peer_name }) => createTrustlineLink({ trustline_id: id, peer_name }) },
   { title: "Account code", render: ({ account_code }) => account_code },
-  { title: "Owes you", style: "number", render: ({ receivable }) => formatIfPositive(receivable) },
-  { title: "You owe", style: "number", render: ({ payable }) => formatIfPositive(payable) },
+  { title: "Owes you", style: "number", render: ({ receivable }) => formatOptionalAmount(receivable) },
+  { title: "You owe", style: "number", render: ({ payable }) => formatOptionalAmount(payable) },
   createAmountColumn(getLabel("granted_limit"), "receivable_limit"),
   createAmountColumn(getLabel("accepted_limit"), "payable_limit"),
-  createAmountColumn("Set off in loops", "cleared"),
+  {
+    title: "Provisional",
+    style: "number",
+    render: ({ provisional }) => formatOptionalAmount(provisional.replace("-", "")),
+  },
   { title: "Clearing", render: describeClearingState },
   { title: "State", render: (trustline) => createBox("badges", ...listTrustlineBadges(trustline)) },
 ];

@@ -1,0 +1,55 @@
+// Provisional amounts, the parts of a debt, credits on account, and the pages of a list.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { startFirm, startWithInvoice } from "./firm.js";
+import { waitUntil } from "./node.js";
+
+test("shows a provisional set-off, finalizes it, and switches corrections off", async () => {
+  const [{ mill, bakery, id }, cafe] = await Promise.all([startWithInvoice(), startFirm("Cafe")]);
+  for (const [supplier, customer] of [
+    [bakery.node, cafe.node],
+    [cafe.node, mill.node],
+  ]) {
+    await supplier.issueDocument(await supplier.openTrustline(customer), "invoice", "1", { amount: "400" });
+  }
+  await bakery.showTrustline(mill);
+  await bakery.waitForText(".figure", /You owe600\.00.*400\.00 more is set off provisionally/);
+  await bakery.getRow("Saved documents", /M-1.*1,000\.00.*1,000\.00.*400\.00/).waitFor();
+  await bakery.clickButton("Finalize now");
+  await bakery.submitDialog({}, "Finalize");
+  await bakery.getRow("Saved documents", /M-1.*1,000\.00.*600\.00.*Partly paid/).waitFor();
+  await bakery.getRow("Set-off notices", "400.00").waitFor();
+
+  await bakery.clickButton("Change set-off terms");
+  await bakery.submitDialog({ "Allow corrections": false }, "Save");
+  await waitUntil("the term is saved", async () => (await mill.node.getTrustline(id)).set_off.corrections === false);
+  await bakery.waitForText("dd", "At once, without corrections");
+});
+
+test("explains a debt, and lowers it by a payment on account", async () => {
+  const { mill, bakery, id } = await startWithInvoice();
+  await bakery.node.issueDocument(id, "dispute", "D-1", { amount: "1000", invoices: ["M-1"] });
+  await mill.node.issueDocument(id, "payment", "P-1", { amount: "300" });
+  await mill.waitForText(".figure", /Owed to you700\.00/);
+  await mill.waitForText(".figure", /You owe0\.00/);
+  await mill.showTrustline(bakery);
+  await mill
+    .getCard("Their debt")
+    .filter({ hasText: /Clearable0\.00Disputed.*700\.00Balance700\.00.*Overpaid300\.00/ })
+    .waitFor();
+});
+
+test("keeps announced payments out of the attention list, and leaves an emptied page for the one before", async () => {
+  const { mill, bakery, id } = await startWithInvoice();
+  for (let index = 0; index <= 20; index++) {
+    await bakery.node.issueDocument(id, "announcement", `T-${index}`, { amount: "1", invoices: ["M-1"] });
+  }
+  const card = mill.getCard("Payments on their way");
+  await mill.clickButton("Next", card);
+  await mill.getRow("Payments on their way", "T-0").waitFor();
+  await mill.waitForText(".empty", "Nothing needs your attention.");
+  await bakery.node.issueDocument(id, "release", "T-0");
+  await mill.getRow("Payments on their way", "T-20").waitFor();
+  assert.equal(await card.locator("tbody tr").count(), 20);
+});
