@@ -1,31 +1,48 @@
 //! The checker's own bookkeeping of one trustline.
 
+use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::{
-    Document, DocumentBody, EntryRules, HoldReason, ReleaseTarget, SetOffTerms, Setting, Side, Sides, Terms,
+    Direction, Document, DocumentBody, DocumentKind, EntryRules, HoldReason, ReleaseTarget, Reserve, SetOffTerms,
+    Setting, Side, Sides, Terms,
 };
 use sinbrook_protocol::{Date, Time};
 
-use super::items::{OpenItem, OpenItems, cancel_items};
+use super::items::{OpenItem, OpenItems, apply_credits, set_off_items};
+use super::lifts::Lifts;
 
 /// Amounts in minor units. They are 128 bits wide, so no log can overflow them.
 #[derive(Default)]
 pub(super) struct Account {
     /// Everything that was ever added to each side's debt, less everything that was cancelled.
     gross_debts: Sides<i128>,
-    /// The open reservations of each side's debt.
-    reserved_amounts: Sides<i128>,
+    /// What late commits have added to each side's debt beyond its limit. It is not in the balance yet.
+    excess_debts: Sides<i128>,
+    pub lifts: Lifts,
     terms: Sides<Terms>,
     set_off_terms: Sides<SetOffTerms>,
+    forbids_corrections: Sides<bool>,
+    is_closed: Sides<bool>,
     /// By creditor.
     items: Sides<OpenItems>,
-    /// The sequence number and the booking time of the current entry.
+    /// The sequence number, the booking time and the rules of the current entry.
     sequence: u64,
     booked_at: Time,
-    /// Whether the current entry has the rules of version 4, and whether it defers set-offs.
-    is_version_4: bool,
-    is_deferred: bool,
+    rules: Option<EntryRules>,
+    /// The current entry has set opposite invoices off.
+    has_set_off: bool,
+    /// The log has a document of imported books or bank files. This model has only typed documents, so its amounts are
+    /// unknown from there on.
+    pub has_imports: bool,
     /// The last day on which each side was invoiced, and the sum that it approved on that day.
     approvals: Sides<(Date, i128)>,
+}
+
+/// What one end may reserve.
+pub(super) struct Capacity {
+    pub cancel: i128,
+    pub restore: i128,
+    /// The part of a cancel that takes back a provisional amount of that end which no debt covers any longer.
+    uncovered: i128,
 }
 
 impl Account {
@@ -33,19 +50,56 @@ impl Account {
         self.gross_debts[debtor] - self.gross_debts[debtor.get_opposite()]
     }
 
-    /// Returns the most that `debtor` owes over all outcomes of the open reservations.
+    /// Returns the most that `debtor` owes over all outcomes of the locked reservations.
     pub fn get_exposure(&self, debtor: Side) -> i128 {
-        self.get_debt(debtor) + self.reserved_amounts[debtor.get_opposite()]
+        self.get_debt(debtor) + self.lifts.sum_reserved(debtor, false)
     }
 
     pub fn get_limit(&self, debtor: Side) -> i128 {
         self.terms[debtor].accepted_limit.min(self.terms[debtor.get_opposite()].granted_limit).0.into()
     }
 
-    /// Returns the debt of `debtor` that is neither held, reserved nor excluded by the set-off terms.
-    pub fn get_free_debt(&self, debtor: Side) -> i128 {
-        let excluded_amount = self.reserved_amounts[debtor] + self.items[debtor.get_opposite()].get_excluded_amount();
-        if self.get_set_off_terms().is_enabled { self.get_debt(debtor) - excluded_amount } else { 0 }
+    /// Returns the open invoices of `debtor` that are neither held nor excluded by the set-off terms.
+    fn sum_clearable(&self, debtor: Side) -> i128 {
+        if self.get_set_off_terms().is_enabled { self.items[debtor.get_opposite()].sum_mature_amounts() } else { 0 }
+    }
+
+    /// Returns the part of [`Account::sum_clearable`] that no lift has taken.
+    fn sum_unlifted(&self, debtor: Side) -> i128 {
+        (self.sum_clearable(debtor) - self.lifts.sum_lifted(debtor)).max(0)
+    }
+
+    fn get_excess_debt(&self, debtor: Side) -> i128 {
+        (self.excess_debts[debtor] - self.excess_debts[debtor.get_opposite()]).max(0)
+    }
+
+    fn is_version_7(&self) -> bool {
+        self.rules == Some(EntryRules::Version7)
+    }
+
+    fn allows_corrections(&self) -> bool {
+        self.is_version_7() && self.forbids_corrections.0 == [false; 2]
+    }
+
+    /// Returns what `upstream` may reserve at the booking time of the current entry.
+    pub fn get_capacity(&self, upstream: Side) -> Capacity {
+        let (downstream, exposure) = (upstream.get_opposite(), self.get_exposure(upstream));
+        if !self.get_set_off_terms().is_enabled {
+            return Capacity { cancel: 0, restore: 0, uncovered: 0 };
+        } else if !self.is_version_7() {
+            let cancel = (-exposure - self.items[upstream].get_excluded_amount()).max(0);
+            return Capacity { cancel, restore: 0, uncovered: 0 };
+        }
+        let can_restore = self.allows_corrections() && self.is_closed.0 == [false; 2];
+        let restorable = if can_restore { self.lifts.sum_unreserved(upstream, Some(self.booked_at)) } else { 0 };
+        let unreserved = self.lifts.sum_unreserved(upstream, None);
+        let uncovered = (unreserved - self.sum_clearable(upstream)).clamp(0, restorable);
+        let room = self.get_limit(upstream) - exposure - self.lifts.sum_reserved(upstream, true);
+        let net_clearable = (self.sum_unlifted(downstream) - self.sum_unlifted(upstream)).max(0);
+        let cancel = (net_clearable + uncovered).min(-exposure - self.get_excess_debt(upstream)).min(room).max(0);
+        let net_provisional = unreserved - self.lifts.sum_lifted(downstream);
+        let restore = (net_provisional.min(room) - cancel).clamp(0, restorable - uncovered.min(cancel));
+        Capacity { cancel, restore, uncovered }
     }
 
     fn get_set_off_terms(&self) -> SetOffTerms {
@@ -58,21 +112,65 @@ impl Account {
     }
 
     pub fn start_entry(&mut self, booked_at: Time, rules: EntryRules) {
-        (self.sequence, self.booked_at) = (self.sequence + 1, booked_at);
-        self.is_version_4 = rules != EntryRules::Version3;
-        self.is_deferred = rules == EntryRules::Version4 { is_set_off_deferred: true };
-        self.items.0.iter_mut().for_each(|items| items.start_entry(booked_at, self.is_version_4));
+        (self.sequence, self.booked_at, self.rules, self.has_set_off) =
+            (self.sequence + 1, booked_at, Some(rules), false);
+        self.items.0.iter_mut().for_each(|items| items.start_entry(booked_at, rules != EntryRules::Version3));
     }
 
-    /// Returns whether a bilateral set-off follows the entry.
+    /// Returns whether the entry has made a bilateral set-off. Before version 7, one follows every entry.
     pub fn finish_entry(&mut self) -> bool {
+        if self.rules == Some(EntryRules::Version4 { is_set_off_deferred: true }) {
+            return false;
+        }
         let needs_reserved_debt = Side::ALL.into_iter().any(|debtor| {
-            let surplus =
-                self.items[debtor.get_opposite()].sum_mature_amounts() - self.items[debtor].sum_mature_amounts();
-            self.is_version_4 && self.reserved_amounts[debtor] > surplus.max(0)
+            let surplus = self.sum_clearable(debtor) - self.sum_clearable(debtor.get_opposite());
+            self.rules != Some(EntryRules::Version3) && self.lifts.sum_lifted(debtor) > surplus.max(0)
         });
-        let is_enabled = self.get_set_off_terms().is_enabled && !needs_reserved_debt;
-        !self.is_deferred && cancel_items(&mut self.items, is_enabled)
+        apply_credits(&mut self.items);
+        let is_due = !self.is_version_7() && self.get_set_off_terms().is_enabled && !needs_reserved_debt;
+        self.has_set_off || (is_due && set_off_items(&mut self.items, i128::MAX, u64::MAX))
+    }
+
+    /// Applies a `SetOff` entry.
+    pub fn apply_set_off(&mut self, through_sequence: u64) {
+        self.finalize_due_amount();
+        self.update_maturities();
+        self.admit_excess_debt();
+        apply_credits(&mut self.items);
+        let amount = self.sum_unlifted(Side::Sequencer).min(self.sum_unlifted(Side::Follower));
+        let last_sequence = if through_sequence == 0 { u64::MAX } else { through_sequence };
+        self.has_set_off = set_off_items(&mut self.items, amount, last_sequence);
+    }
+
+    /// Finalizes what is past its cut-off, in one direction.
+    fn finalize_due_amount(&mut self) {
+        for debtor in Side::ALL {
+            if self.finalize_amount(debtor) > 0 {
+                return;
+            }
+        }
+    }
+
+    fn finalize_amount(&mut self, debtor: Side) -> i128 {
+        if !self.allows_corrections() {
+            self.lifts.make_due(debtor);
+        }
+        let amount = self.lifts.take_due(debtor, self.booked_at);
+        self.pay_invoices(debtor, amount);
+        amount
+    }
+
+    fn pay_invoices(&mut self, debtor: Side, amount: i128) {
+        let rest = self.items[debtor.get_opposite()].pay_unheld_items(amount);
+        self.items[debtor].add_credit(self.sequence, rest);
+    }
+
+    fn admit_excess_debt(&mut self) {
+        for debtor in Side::ALL {
+            let amount = self.get_excess_debt(debtor).min(self.get_limit(debtor) - self.get_exposure(debtor)).max(0);
+            self.excess_debts[debtor] -= amount;
+            self.gross_debts[debtor] += amount;
+        }
     }
 
     pub fn update_maturities(&mut self) {
@@ -80,17 +178,30 @@ impl Account {
         self.items.0.iter_mut().for_each(|items| items.set_terms(terms));
     }
 
-    pub fn reserve(&mut self, debtor: Side, amount: i128) {
-        self.reserved_amounts[debtor] += amount;
+    /// Opens a reservation of `upstream`. Returns whether its lift had none.
+    pub fn reserve(&mut self, upstream: Side, reserve: &Reserve) -> bool {
+        let (amount, is_restore) = (i128::from(reserve.amount.0), reserve.direction == Direction::Restore);
+        let restored_amount = if is_restore { amount } else { amount.min(self.get_capacity(upstream).uncovered) };
+        self.lifts.reserve(reserve.lift_id, upstream, [amount, restored_amount], self.booked_at)
     }
 
-    pub fn settle(&mut self, debtor: Side, amount: i128, is_committed: bool) {
-        self.reserved_amounts[debtor] -= amount;
-        if is_committed {
-            self.gross_debts[debtor] -= amount;
-            let rest = self.items[debtor.get_opposite()].pay_unheld_items(amount);
-            self.items[debtor].add_credit(self.sequence, rest);
+    /// Ends the reservation of `lift_id`, if it has one. Returns the provisional amount that its commit takes back.
+    pub fn settle(&mut self, lift_id: LiftId, is_committed: bool) -> Option<i128> {
+        let lift = self.lifts.settle(lift_id, is_committed)?;
+        if !is_committed {
+            return Some(0);
+        } else if lift.is_unlocked {
+            self.excess_debts[lift.upstream] += lift.amount;
+            self.admit_excess_debt();
+        } else {
+            self.gross_debts[lift.upstream] += lift.amount;
         }
+        let (debtor, cancelled_amount) = (lift.upstream.get_opposite(), lift.amount - lift.get_restored_amount());
+        match self.allows_corrections() {
+            true => self.lifts.add_provisional(debtor, cancelled_amount, self.booked_at),
+            false => self.pay_invoices(debtor, cancelled_amount),
+        }
+        Some(lift.get_restored_amount())
     }
 
     pub fn apply_document(&mut self, issuer: Side, document: &Document) {
@@ -117,6 +228,10 @@ impl Account {
                 self.items[issuer].release_hold(announcement, HoldReason::Payment);
             }
             DocumentBody::Hold { reason, .. } => {
+                if reason == HoldReason::Payment {
+                    self.lifts.make_due(issuer);
+                    self.finalize_amount(issuer);
+                }
                 self.items[reason.get_creditor(issuer)].add_hold(number, reason, amount, named)
             }
             DocumentBody::Release(ReleaseTarget::Hold) => {
@@ -124,7 +239,15 @@ impl Account {
                 self.items[peer].release_hold(number, HoldReason::Dispute);
             }
             DocumentBody::Release(ReleaseTarget::Invoice) => self.items[peer].approve_invoice(number),
-            _ => self.apply_settings(issuer, document.get_settings()),
+            DocumentBody::Finalize => {
+                Side::ALL.into_iter().for_each(|debtor| self.lifts.make_due(debtor));
+                self.finalize_due_amount();
+            }
+            DocumentBody::Close => self.is_closed[issuer] = true,
+            _ if matches!(document.get_kind(), DocumentKind::Open | DocumentKind::Limit) => {
+                self.apply_settings(issuer, document.get_settings());
+            }
+            _ => self.has_imports = true,
         }
     }
 
@@ -139,6 +262,8 @@ impl Account {
                 Setting::SetOffEnabled(is_enabled) => self.set_off_terms[issuer].is_enabled = is_enabled,
                 Setting::AfterDueDate(is_set) => self.set_off_terms[issuer].after_due_date = is_set,
                 Setting::DelayHours(hours) => self.set_off_terms[issuer].delay_hours = hours,
+                Setting::Corrections(is_allowed) => self.forbids_corrections[issuer] = !is_allowed,
+                Setting::Open => self.is_closed[issuer] = false,
                 _ => {}
             }
         }

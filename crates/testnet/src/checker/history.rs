@@ -40,9 +40,9 @@ pub struct HistoryReport {
     pub invoice_count: u64,
     /// The sum of |balance| over all trustlines.
     pub total_debt: Amount,
-    /// The sum of the committed cancelling edges, less `restored_amount`.
+    /// What the committed edges have cancelled, less `restored_amount`.
     pub lifted_amount: Amount,
-    /// The sum of the committed restoring edges.
+    /// The provisional amounts that committed edges have taken back.
     pub restored_amount: Amount,
     /// The number of edges that were unlocked, by whether they then committed.
     pub unlocked_edge_counts: [u64; 2],
@@ -86,10 +86,8 @@ impl HistoryReport {
     /// Adds a settled `edge` to the totals.
     pub(super) fn count_edge(&mut self, edge: &LiftEdge) {
         self.unlocked_edge_counts[usize::from(edge.is_committed())] += u64::from(edge.unlocked_at.is_some());
-        if edge.is_committed() {
-            self.lifted_amount += edge.get_cancelled_amount();
-            self.restored_amount += if edge.is_restore { edge.amount } else { Amount::ZERO };
-        }
+        self.lifted_amount += edge.get_lifted_amount();
+        self.restored_amount += edge.settlement.map_or(Amount::ZERO, |settlement| settlement.restored_amount);
     }
 
     pub(super) fn check_lifts(&mut self, summaries: &[LogSummary], faults: &FaultHistory) {

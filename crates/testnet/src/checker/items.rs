@@ -196,7 +196,7 @@ impl OpenItems {
 
     /// Pays the oldest due items, and then the immature ones. Returns the part of `rest` that pays nothing.
     pub fn pay_unheld_items(&mut self, mut rest: i128) -> i128 {
-        while let Some(key) = self.find_mature_key().filter(|_| rest > 0) {
+        while let Some(key) = self.find_mature_key(u64::MAX).filter(|_| rest > 0) {
             self.pay_item(key, self.get_free_amount(key), &mut rest);
         }
         if rest > 0 {
@@ -221,8 +221,8 @@ impl OpenItems {
         keys
     }
 
-    fn find_mature_key(&self) -> Option<ItemKey> {
-        self.open.keys().copied().find(|&key| self.get_mature_amount(key) > 0)
+    fn find_mature_key(&self, last_sequence: u64) -> Option<ItemKey> {
+        self.open.keys().copied().find(|&key| key.1 <= last_sequence && self.get_mature_amount(key) > 0)
     }
 
     fn sum_shares(&self, key: ItemKey, is_counted: impl Fn(&Share) -> bool) -> i128 {
@@ -280,10 +280,8 @@ impl OpenItems {
     }
 }
 
-/// Applies the unapplied credits. With `is_enabled` it then sets the two sides' invoices off against each other.
-/// Returns whether it has set any off.
-pub(super) fn cancel_items(items: &mut Sides<OpenItems>, is_enabled: bool) -> bool {
-    let mut has_set_off = false;
+/// Pays the other side's invoices with each unapplied credit.
+pub(super) fn apply_credits(items: &mut Sides<OpenItems>) {
     for side in Side::ALL {
         let credits: Vec<_> = items[side].open.range(..(Some(Date(i32::MIN)), 0)).map(|(&key, _)| key).collect();
         for key in credits {
@@ -292,14 +290,20 @@ pub(super) fn cancel_items(items: &mut Sides<OpenItems>, is_enabled: bool) -> bo
             items[side].reduce_item(key, remainder - rest);
         }
     }
-    while is_enabled
+}
+
+/// Sets up to `max_amount` of the two sides' items of the entries through `last_sequence` off against each other.
+/// Returns whether it has set any off.
+pub(super) fn set_off_items(items: &mut Sides<OpenItems>, max_amount: i128, last_sequence: u64) -> bool {
+    let mut rest = max_amount;
+    while rest > 0
         && items.0.iter().all(|items| !items.open.is_empty())
-        && let [Some(first), Some(second)] = items.0.each_ref().map(OpenItems::find_mature_key)
+        && let [Some(first), Some(second)] = items.0.each_ref().map(|items| items.find_mature_key(last_sequence))
     {
-        let amount = items.0[0].get_free_amount(first).min(items.0[1].get_free_amount(second));
+        let amount = items.0[0].get_free_amount(first).min(items.0[1].get_free_amount(second)).min(rest);
         items.0[0].reduce_item(first, amount);
         items.0[1].reduce_item(second, amount);
-        has_set_off = true;
+        rest -= amount;
     }
-    has_set_off
+    rest < max_amount
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::{
-    Document, DocumentKey, DocumentKind, Entry, Head, Operation, Outcome, Reserve, Settle, Side,
+    Direction, Document, DocumentKey, DocumentKind, Entry, Head, Operation, Outcome, Reserve, Settle, Side,
 };
 use sinbrook_protocol::{Amount, Time, TrustlineId};
 
@@ -89,6 +89,8 @@ pub struct LiftEdge {
 pub struct Settlement {
     /// The balance changed.
     pub is_committed: bool,
+    /// The provisional amount that the commit took back. A cancel does that first where a payment has replaced it.
+    pub restored_amount: Amount,
     /// The booking time of the `settle` entry.
     pub settled_at: Time,
 }
@@ -177,6 +179,12 @@ impl LiftEdge {
         if self.is_restore { -self.amount } else { self.amount }
     }
 
+    /// Returns by how much the edge has raised the net sum of its trustline's lifts.
+    pub fn get_lifted_amount(&self) -> Amount {
+        let commit = self.settlement.filter(|settlement| settlement.is_committed);
+        commit.map_or(Amount::ZERO, |commit| self.amount - commit.restored_amount - commit.restored_amount)
+    }
+
     /// Returns the time until the reservation was unlocked or settled, unless it is still locked.
     pub fn get_lock_duration(&self) -> Option<Duration> {
         Some(self.unlocked_at.or(self.settlement.map(|settlement| settlement.settled_at))? - self.reserved_at)
@@ -207,23 +215,19 @@ pub fn summarize_log(end: LogEnd<'_>, entries: impl IntoIterator<Item = impl Bor
     }
     replay.check_records();
     let balance = replay.account.get_debt(end.side.get_opposite());
-    let clearable_amount = Amount(replay.account.get_free_debt(end.side.get_opposite()).max(0) as i64);
-    LogSummary { balance: Amount(balance as i64), clearable_amount, ..replay.summary }
-}
-
-struct OpenReservation {
-    debtor: Side,
-    amount: Amount,
-    /// The index in [`LogSummary::lift_edges`], if this end is the creditor.
-    edge_index: Option<usize>,
+    let provisional_amount = replay.account.lifts.sum_provisional(end.side.get_opposite());
+    let amounts = [balance, replay.account.get_capacity(end.side).cancel, provisional_amount];
+    let [balance, clearable_amount, provisional_amount] = amounts.map(|amount| Amount(amount as i64));
+    LogSummary { balance, clearable_amount, provisional_amount, ..replay.summary }
 }
 
 pub(super) struct Replay<'a> {
     end: LogEnd<'a>,
-    account: Account,
+    pub account: Account,
     document_amounts: BTreeMap<DocumentKey, Amount>,
-    reservations: HashMap<LiftId, OpenReservation>,
-    summary: LogSummary,
+    /// The index in [`LogSummary::lift_edges`] of each open reservation of this end.
+    edge_indexes: HashMap<LiftId, usize>,
+    pub summary: LogSummary,
 }
 
 impl<'a> Replay<'a> {
@@ -246,7 +250,7 @@ impl<'a> Replay<'a> {
             end,
             account: Account::default(),
             document_amounts: BTreeMap::new(),
-            reservations: HashMap::new(),
+            edge_indexes: HashMap::new(),
             summary,
         }
     }
@@ -275,15 +279,16 @@ impl<'a> Replay<'a> {
                     format!("the {side:?}'s key is replaced, but no client requested it"),
                 );
             }
-            Operation::Mature | Operation::SetOff { .. } => self.account.update_maturities(),
-            Operation::Unlock(_) => {}
+            Operation::Mature => self.account.update_maturities(),
+            Operation::SetOff { through_sequence } => self.account.apply_set_off(*through_sequence),
+            Operation::Unlock(lift_id) => self.apply_unlock(entry, *lift_id),
             Operation::Upgrade { .. } => {}
         }
         let has_set_off = self.account.finish_entry();
         // A limit that was lowered below the exposure follows it down, so only a rise can break it.
         for (debtor, earlier_exposure) in Side::ALL.into_iter().zip(earlier_exposures) {
             let (exposure, limit) = (self.account.get_exposure(debtor), self.account.get_limit(debtor));
-            if exposure > limit.max(earlier_exposure) {
+            if exposure > limit.max(earlier_exposure) && !self.account.has_imports {
                 let sequence = self.summary.head.entry_count;
                 let (exposure, limit) = (Amount(exposure as i64), Amount(limit as i64));
                 self.report_violation(
@@ -308,43 +313,58 @@ impl<'a> Replay<'a> {
     }
 
     fn apply_reserve(&mut self, entry: &Entry, reserve: &Reserve) {
-        let (debtor, lift) = (entry.get_author().get_opposite(), LiftKey::from(reserve.lift_id));
-        let &Reserve { amount, position, hop_count, .. } = reserve;
-        if amount <= Amount::ZERO || i128::from(amount.0) > self.account.get_free_debt(debtor) {
-            self.report_violation(Promise::P2, format!("lift {lift} reserves {amount}, which is not free debt"));
+        let &Reserve { lift_id, amount, direction, position, hop_count, .. } = reserve;
+        let (upstream, lift, is_restore) =
+            (entry.get_author(), LiftKey::from(lift_id), direction == Direction::Restore);
+        let capacity = self.account.get_capacity(upstream);
+        let (max_amount, source) =
+            if is_restore { (capacity.restore, "restorable") } else { (capacity.cancel, "free debt") };
+        if !(1..=max_amount).contains(&amount.0.into()) && !self.account.has_imports {
+            self.report_violation(Promise::P2, format!("lift {lift} reserves {amount}, which is not {source}"));
         }
-        self.account.reserve(debtor, amount.0.into());
-        let edges = &mut self.summary.lift_edges;
-        let edge_index = (debtor != self.end.side).then(|| {
+        if !self.account.reserve(upstream, reserve) {
+            self.report_violation(Promise::P3, format!("lift {lift} has two open reservations"));
+        }
+        if upstream == self.end.side {
+            let (edges, reserved_at) = (&mut self.summary.lift_edges, entry.booked_at);
+            self.edge_indexes.insert(lift_id, edges.len());
+            let (unlocked_at, settlement) = (None, None);
             edges.push(LiftEdge {
                 lift,
                 amount,
-                is_restore: false,
+                is_restore,
                 position,
                 hop_count,
-                reserved_at: entry.booked_at,
-                unlocked_at: None,
-                settlement: None,
+                reserved_at,
+                unlocked_at,
+                settlement,
             });
-            edges.len() - 1
+        }
+    }
+
+    fn apply_unlock(&mut self, entry: &Entry, lift_id: LiftId) {
+        let edge = self.edge_indexes.get(&lift_id).map(|&index| &mut self.summary.lift_edges[index]);
+        let is_restore = edge.is_some_and(|edge| {
+            edge.unlocked_at = Some(entry.booked_at);
+            edge.is_restore
         });
-        if self.reservations.insert(reserve.lift_id, OpenReservation { debtor, amount, edge_index }).is_some() {
-            self.report_violation(Promise::P3, format!("lift {lift} has two open reservations"));
+        if !self.account.lifts.unlock(lift_id) || is_restore {
+            let lift = LiftKey::from(lift_id);
+            self.report_violation(Promise::P3, format!("lift {lift} is unlocked without a locked cancel"));
         }
     }
 
     fn apply_settle(&mut self, entry: &Entry, settle: &Settle) {
-        let lift = LiftKey::from(settle.lift_id);
-        let Some(reservation) = self.reservations.remove(&settle.lift_id) else {
+        let (lift, is_committed) = (LiftKey::from(settle.lift_id), settle.outcome != Outcome::Aborted);
+        let Some(restored_amount) = self.account.settle(settle.lift_id, is_committed) else {
             return self.report_violation(Promise::P3, format!("lift {lift} is settled without a reservation"));
         };
         if matches!(settle.outcome, Outcome::Committed(secret) if secret.get_lift_id() != settle.lift_id) {
             self.report_violation(Promise::P3, format!("lift {lift} is committed without its secret"));
         }
-        let is_committed = settle.outcome != Outcome::Aborted;
-        self.account.settle(reservation.debtor, reservation.amount.0.into(), is_committed);
-        if let Some(index) = reservation.edge_index {
-            self.summary.lift_edges[index].settlement = Some(Settlement { is_committed, settled_at: entry.booked_at });
+        if let Some(index) = self.edge_indexes.remove(&settle.lift_id) {
+            let (restored_amount, settled_at) = (Amount(restored_amount as i64), entry.booked_at);
+            self.summary.lift_edges[index].settlement = Some(Settlement { is_committed, restored_amount, settled_at });
         }
     }
 

@@ -7,6 +7,7 @@
 mod account;
 mod history;
 mod items;
+mod lifts;
 mod log;
 #[cfg(test)]
 mod property_tests;

@@ -8,7 +8,8 @@ use rand::rngs::Xoshiro256PlusPlus as Random;
 use rand::{RngExt, SeedableRng};
 use sinbrook_protocol::ledger::*;
 
-use super::account::Account;
+use super::LogEnd;
+use super::account::Capacity;
 
 const TRUSTLINE: TrustlineId = TrustlineId([0; 16]);
 const SEED_COUNT: u64 = 300;
@@ -49,7 +50,7 @@ fn draw_operation(random: &mut Random, step: u64, rules: EntryRules) -> Operatio
     let other = random.random_bool(0.5).then(|| draw_number(random));
     let secret = Secret([random.random_range(0..3); 32]);
     let date = Date((step / 20) as i32 + random.random_range(-2..3));
-    let body = match random.random_range(0..24) {
+    let body = match random.random_range(0..if rules == EntryRules::Version7 { 36 } else { 24 }) {
         0..=5 => DocumentBody::Invoice { amount: amount + amount, issue_date: None, due_date: other.map(|_| date) },
         6 => DocumentBody::CreditNote { amount, invoice: other, issue_date: None },
         7 => DocumentBody::Payment { amount, invoices, announcement: other },
@@ -70,6 +71,22 @@ fn draw_operation(random: &mut Random, step: u64, rules: EntryRules) -> Operatio
         18 | 19 => return Operation::Reserve(Reserve::new(secret.get_lift_id(), amount, 0, 3)),
         20 => DocumentBody::Transfer { amount, invoices, announcement: other, value_date: None },
         21 => DocumentBody::Acknowledgement { announcement: draw_number(random), payment: draw_number(random) },
+        24 | 25 => {
+            return Operation::SetOff {
+                through_sequence: random.random_range(0..=step / 2) * random.random_range(0..2),
+            };
+        }
+        26 => return Operation::Unlock(secret.get_lift_id()),
+        27 if other.is_some() => DocumentBody::Finalize,
+        27 => DocumentBody::Amend(vec![Setting::Corrections(random.random_bool(0.8))]),
+        28 => DocumentBody::Amend(vec![Setting::GrantedLimit(
+            [Amount::ZERO, amount, Amount::MAX, Amount::MAX][random.random_range(0..4)],
+        )]),
+        29..=33 => {
+            let (direction, amount) =
+                ([Direction::Cancel, Direction::Restore][random.random_range(0..2)], Amount(amount.0 / 2));
+            return Operation::Reserve(Reserve { direction, ..Reserve::new(secret.get_lift_id(), amount, 0, 3) });
+        }
         _ => {
             let outcome = if random.random_bool(0.8) { Outcome::Committed(secret) } else { Outcome::Aborted };
             let (follower_verdict, consent) = (Verdict::Abort, Authenticator([0; 16]));
@@ -91,7 +108,7 @@ fn assert_rows_explain_state(state: &TrustlineState, rows: &BTreeMap<(Queue, Pos
     let (mut remainders, mut held_amounts) = (Sides::<Amount>::default(), Sides::<Amount>::default());
     let (mut shares, mut listed_shares) = (Vec::new(), Vec::new());
     for ((_, position), row) in rows {
-        if let Row::Hold(sinbrook_protocol::ledger::HoldRow { invoices, .. }) = row {
+        if let Row::Hold(HoldRow { invoices, .. }) = row {
             listed_shares.extend(invoices.iter().map(|id| (position.sequence, id.sequence)));
         } else if let Row::Item(item) = row {
             assert!(item.remainder > Amount::ZERO && item.shares.iter().all(|share| share.amount > Amount::ZERO));
@@ -104,7 +121,10 @@ fn assert_rows_explain_state(state: &TrustlineState, rows: &BTreeMap<(Queue, Pos
             shares.extend(item.shares.iter().map(|share| (share.hold.sequence, item.id.sequence)));
         }
     }
-    assert_eq!(remainders[Side::Sequencer] - remainders[Side::Follower], state.get_debt(Side::Follower));
+    let debts = Side::ALL.map(|debtor| {
+        remainders[debtor.get_opposite()] - state.get_provisional_amount(debtor) - state.get_over_limit_amount(debtor)
+    });
+    assert_eq!(debts[0] - debts[1], state.get_debt(Side::ALL[0]));
     assert_eq!(held_amounts.0, Side::ALL.map(|debtor| state.get_held_amount(debtor)));
     shares.sort_unstable();
     listed_shares.sort_unstable();
@@ -144,17 +164,21 @@ fn assert_other_holds_stay(
     }
 }
 
-/// Uses the rules of version 4 from `upgrade_step` on. Returns the number of entries that were valid.
-fn run_sequence(seed: u64, upgrade_step: u64) -> u64 {
+/// Uses the rules of versions 4 and 7 from their `upgrade_steps` on. Returns the number of entries that were valid.
+fn run_sequence(seed: u64, upgrade_steps: [u64; 2]) -> u64 {
     let mut random = Random::seed_from_u64(seed);
     let (mut replay, mut state, mut store) = (Replay::new(TRUSTLINE), TrustlineState::new(TRUSTLINE), Store::default());
-    let (mut model, mut booked_at) = (Account::default(), Time(0));
+    let end = LogEnd { trustline: TRUSTLINE, firm: 0, peer: 1, side: Side::Sequencer, records: &[], shown_heads: &[] };
+    let (mut model, mut booked_at) = (super::log::Replay::new(end), Time(0));
     let (follower_share, flush_rate) = (random.random_range(0.1..0.9), random.random_range(0.0..0.5));
+    let max_step_seconds = [1_000, 8_640][random.random_range(0..2)];
     for step in 0..STEP_COUNT {
-        booked_at = booked_at + Duration::from_secs(random.random_range(0..8_640));
+        booked_at = booked_at + Duration::from_secs(random.random_range(0..max_step_seconds));
         let is_follower = if step < 2 { step == 1 } else { random.random_bool(follower_share) };
         let follower = Origin::Follower { nonce: step, authenticator: Authenticator([0; 16]) };
-        let rules = if step < upgrade_step {
+        let rules = if step >= upgrade_steps[1] {
+            EntryRules::Version7
+        } else if step < upgrade_steps[0] {
             EntryRules::Version3
         } else {
             EntryRules::Version4 { is_set_off_deferred: random.random_bool(0.2) }
@@ -179,33 +203,33 @@ fn run_sequence(seed: u64, upgrade_step: u64) -> u64 {
         if rules != EntryRules::Version3 {
             assert_other_holds_stay(&entry, &earlier_rows, &rows);
         }
-        apply_to_model(&mut model, &entry, applied);
-        for debtor in Side::ALL {
-            let expected = Amount(model.get_free_debt(debtor).max(0) as i64);
-            assert_eq!(state.get_liftable_amount(debtor), expected, "seed {seed}: {entry:?}");
+        model.apply_entry(&entry);
+        assert_eq!(model.summary.violations, [], "seed {seed}: {entry:?}");
+        for side in Side::ALL.into_iter().filter(|_| rules == EntryRules::Version7) {
+            let (account, capacity) = (&model.account, state.get_lift_capacity(side, booked_at));
+            let Capacity { cancel, restore, .. } = account.get_capacity(side);
+            let expected = [account.get_debt(side), account.lifts.sum_provisional(side), cancel, restore];
+            let amounts = [state.get_debt(side), state.get_provisional_amount(side), capacity.cancel, capacity.restore];
+            assert_eq!(amounts, expected.map(|amount| Amount(amount as i64)), "seed {seed}, {side:?}: {entry:?}");
+        }
+        if std::env::var("TRACE").is_ok() {
+            println!(
+                "{seed} {} {:?} {:?} {:?}",
+                state.head.entry_count,
+                entry.booked_at.0 as f64 / 86400e6,
+                entry.get_author(),
+                entry.operation
+            );
         }
     }
     assert_eq!(list_rows(&state, &store.table), list_rows(&replay.into_state(), &RowTable::default()), "seed {seed}");
     state.head.entry_count
 }
 
-fn apply_to_model(model: &mut Account, entry: &Entry, applied: Applied) {
-    model.start_entry(entry.booked_at, entry.rules);
-    match (&entry.operation, applied.reservation) {
-        (Operation::Document(document), _) => model.apply_document(entry.get_author(), document),
-        (Operation::Settle(settle), Some(Reservation { debtor, reserve, .. })) => {
-            model.settle(debtor, reserve.amount.0.into(), settle.outcome != Outcome::Aborted);
-        }
-        (_, Some(Reservation { debtor, reserve, .. })) => model.reserve(debtor, reserve.amount.0.into()),
-        _ => model.update_maturities(),
-    }
-    model.finish_entry();
-}
-
 #[test]
 fn open_items_explain_the_balance_and_the_holds_at_both_ends() {
-    for upgrade_step in [STEP_COUNT, STEP_COUNT / 2, 0] {
-        let entry_count: u64 = (0..SEED_COUNT).map(|seed| run_sequence(seed, upgrade_step)).sum();
+    for upgrade_steps in [[STEP_COUNT; 2], [STEP_COUNT / 2, STEP_COUNT], [0, STEP_COUNT / 2], [0; 2]] {
+        let entry_count: u64 = (0..SEED_COUNT).map(|seed| run_sequence(seed, upgrade_steps)).sum();
         assert!(entry_count > SEED_COUNT * STEP_COUNT / 4, "only {entry_count} entries were valid");
     }
 }

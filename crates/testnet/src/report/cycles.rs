@@ -53,7 +53,7 @@ pub fn list_cycle_invoices(
 }
 
 fn find_clearing_time(summary: &LogSummary, invoiced_amount: Amount) -> Option<Time> {
-    let committed_edges = summary.lift_edges.iter().filter(|edge| edge.is_committed());
+    let committed_edges = summary.lift_edges.iter().filter(|edge| edge.is_committed() && !edge.is_restore);
     let mut lifts: Vec<_> =
         committed_edges.filter_map(|edge| Some((edge.settlement?.settled_at, edge.amount))).collect();
     lifts.sort_unstable();

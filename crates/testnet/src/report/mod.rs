@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use sinbrook_protocol::Amount;
 
 use crate::checker::{HistoryReport, MAX_CLEARING_SECONDS, MAX_CLEARING_TIME, Promise, SplitFirm, Violation};
 use crate::workload::Workload;
@@ -104,11 +105,13 @@ pub struct LiftReport {
     pub mean_hop_count: f64,
     /// The hops of the committed lifts for each live invoice, including those that cleared a backlog.
     pub hops_per_live_invoice: Option<f64>,
+    /// The share of the amount that lifts cancelled which later lifts restored.
+    pub restored_percent: f64,
     /// The committed lifts by hop count.
     pub counts_by_hop_count: BTreeMap<u16, u64>,
     /// The longest time from a `reserve` entry to its `settle` entry.
     pub oldest_reservation_seconds: f64,
-    /// The same on the trustlines with no faulted firm at either end, if it was measured.
+    /// The longest time to the `settle` or `unlock` entry on the trustlines with no faulted firm at either end, if it was measured.
     pub oldest_unfaulted_reservation_seconds: Option<f64>,
     /// The number of times that a lift changed a firm's net position, including those that P3 allows.
     pub split_count: usize,
@@ -194,7 +197,8 @@ impl Report {
         let counts = &history.committed_lift_counts;
         let committed_count = counts.values().sum::<u64>();
         let edge_count = counts.iter().map(|(&hop_count, count)| u64::from(hop_count) * count).sum::<u64>();
-        let live_invoice_count = workload.live_invoice_count;
+        let (live_invoice_count, cancelled_amount) =
+            (workload.live_invoice_count, history.lifted_amount + history.restored_amount);
         let mut report = Self {
             workload,
             promises: [Promise::P1, Promise::P2, Promise::P3, Promise::P4].map(|key| (key, Default::default())).into(),
@@ -203,6 +207,7 @@ impl Report {
                 aborted_count: history.aborted_lift_count,
                 mean_hop_count: edge_count as f64 / committed_count.max(1) as f64,
                 hops_per_live_invoice: (live_invoice_count > 0).then(|| edge_count as f64 / live_invoice_count as f64),
+                restored_percent: compute_percent(history.restored_amount, cancelled_amount.max(Amount(1))),
                 counts_by_hop_count: counts.clone(),
                 oldest_reservation_seconds: history.longest_reservation.as_secs_f64(),
                 oldest_unfaulted_reservation_seconds: None,

@@ -116,7 +116,7 @@ pub struct CommittedLift {
     pub first_settled_at: Time,
     /// The latest one.
     pub last_settled_at: Time,
-    /// The sum of their amounts.
+    /// The sum of the cancelling ones, less that of the restoring ones.
     pub amount: Amount,
 }
 
@@ -127,13 +127,13 @@ pub type LiftIndex = HashMap<LiftKey, CommittedLift>;
 pub fn index_lifts(summaries: &[LogSummary]) -> LiftIndex {
     let mut lifts = LiftIndex::new();
     for edge in summaries.iter().flat_map(|summary| &summary.lift_edges) {
-        if let Some(Settlement { is_committed: true, settled_at }) = edge.settlement {
+        if let Some(Settlement { is_committed: true, settled_at, .. }) = edge.settlement {
             let empty =
                 CommittedLift { first_settled_at: settled_at, last_settled_at: settled_at, amount: Amount::ZERO };
             let lift = lifts.entry(edge.lift).or_insert(empty);
             lift.first_settled_at = lift.first_settled_at.min(settled_at);
             lift.last_settled_at = lift.last_settled_at.max(settled_at);
-            lift.amount += edge.amount;
+            lift.amount += edge.get_cancelled_amount();
         }
     }
     lifts

@@ -165,7 +165,11 @@ impl Display for LiftReport {
         );
         write_line(formatter, "Lifts", summary)?;
         if let Some(hop_count) = self.hops_per_live_invoice {
-            write_line(formatter, "  live", format_args!("{hop_count:.2} hops per invoice"))?;
+            write_line(
+                formatter,
+                "  live",
+                format_args!("{hop_count:.2} hops per invoice, {:.1}% restored", self.restored_percent),
+            )?;
         }
         self.oldest_unfaulted_reservation_seconds.iter().try_for_each(|seconds| {
             write_line(formatter, "  unfaulted", format_args!("oldest reservation {seconds:.2} s"))

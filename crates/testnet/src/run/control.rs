@@ -123,7 +123,7 @@ impl Run<'_> {
     async fn record_samples(&self) -> anyhow::Result<()> {
         loop {
             let (sample, last_sample) = (self.monitor.get_sample(), self.get_last_sample());
-            if sample.lifted_amount >= last_sample.lifted_amount
+            if (sample.lifted_amount >= last_sample.lifted_amount || self.monitor.has_caught_up())
                 && last_sample != (HostSample { time: last_sample.time, ..sample })
             {
                 self.journal.append(Record::Sample(sample))?;

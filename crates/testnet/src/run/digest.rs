@@ -10,7 +10,7 @@ use super::journal::HostSample;
 use super::monitor::NodeUsage;
 use super::plan::{CheckPlan, FirmFaults};
 use super::snapshot::StartingPoint;
-use crate::checker::{LogSummary, Shard, ShardReport};
+use crate::checker::{LiftEdge, LogSummary, Shard, ShardReport};
 use crate::network::Share;
 use crate::report::{
     BalanceChanges, CycleInvoice, CycleReport, DayTally, InvoiceOutcome, InvoiceResult, InvoiceTally, LiftIndex,
@@ -96,7 +96,7 @@ impl LogDigest {
                 .unwrap_or_default(),
             cutoff_balances: PastBalances::new(summaries, plan.get_cutoff()),
             shown_debt: lost_ends.map(|summary| summary.balance.max(Amount::ZERO)).sum(),
-            shown_lifted_amount: lost_edges.filter(|edge| edge.is_committed()).map(|edge| edge.amount).sum(),
+            shown_lifted_amount: lost_edges.map(LiftEdge::get_lifted_amount).sum(),
             ..Self::default()
         }
     }
@@ -239,13 +239,13 @@ impl RunDigest {
     }
 }
 
-/// Returns the longest reservation between two firms that had no fault, in a run with faults.
+/// Returns the longest time for which a reservation was locked between two firms that had no fault, in a run with faults.
 fn measure_unfaulted_reservations(summaries: &[LogSummary], faulted_firms: &BTreeSet<usize>) -> Option<Duration> {
     let is_unfaulted = |summary: &&LogSummary| {
         [summary.firm, summary.peer].iter().all(|&firm| !faulted_firms.contains(&(firm as usize)))
     };
     let edges = summaries.iter().filter(is_unfaulted).flat_map(|summary| &summary.lift_edges);
-    let durations = edges.filter_map(|edge| Some(edge.settlement?.settled_at - edge.reserved_at));
+    let durations = edges.filter_map(LiftEdge::get_lock_duration);
     durations.max().filter(|_| !faulted_firms.is_empty())
 }
 

@@ -48,7 +48,8 @@ struct NodeState {
     is_synced: bool,
     is_at_rest: bool,
     is_idle: bool,
-    /// The highest value so far, because a node with an empty disk shows less until it has caught up.
+    has_caught_up: bool,
+    /// It falls only once the node has caught up, because a node with an empty disk shows less until then.
     lifted_amount: Amount,
     counters: NodeCounters,
     /// The start of the current rate window, and the messages sent and received until then.
@@ -77,7 +78,7 @@ impl NodeState {
             counters.peak_messages_per_second = counters.peak_messages_per_second.max(rate);
             self.window_start = (now, count);
         }
-        self.lifted_amount = self.lifted_amount.max(lifted_amount);
+        self.lifted_amount = if self.has_caught_up { lifted_amount } else { self.lifted_amount.max(lifted_amount) };
         (self.statistics, self.start_count, self.polled_at) = (statistics, start_count, now);
     }
 }
@@ -158,6 +159,7 @@ impl<'a> Monitor<'a> {
         anyhow::ensure!(start_count == node.process.borrow().start_count, "the node restarted during the request");
         let mut state = self.states[&node.firm].borrow_mut();
         state.is_synced = status.synced_count >= node.count_remaining_peers() as u64;
+        state.has_caught_up = status.caught_up_count >= node.count_remaining_peers() as u64;
         state.is_at_rest = node.count_unsynced_ends(&status) == 0 && status.reservation_count == 0;
         (state.is_idle, state.receivable) = (status.idle, status.totals.receivable);
         state.update(status.statistics, status.lifted_amount, start_count, read_wall_clock());
@@ -188,6 +190,11 @@ impl<'a> Monitor<'a> {
     /// Returns whether the latest poll of `node` showed no unsynced trustline.
     pub fn is_synced(&self, node: &Node) -> bool {
         self.states[&node.firm].borrow().is_synced
+    }
+
+    /// Returns whether every node had caught up at its last poll.
+    pub fn has_caught_up(&self) -> bool {
+        self.states.values().all(|state| state.borrow().has_caught_up)
     }
 
     /// Returns whether no node has a timer.

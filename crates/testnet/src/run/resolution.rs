@@ -88,7 +88,11 @@ pub(crate) mod tests {
             position: 0,
             hop_count: 5,
             reserved_at: get_time(0),
-            settlement: Some(Settlement { is_committed: false, settled_at: get_time(100) }),
+            settlement: Some(Settlement {
+                is_committed: false,
+                restored_amount: Amount::ZERO,
+                settled_at: get_time(100),
+            }),
         };
         LogSummary { lift_edges: vec![edge], ..summarize_log(end, Vec::<Entry>::new()) }
     }
