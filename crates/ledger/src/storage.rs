@@ -126,6 +126,18 @@ pub struct Refusal {
     pub refused_at: Time,
 }
 
+/// A value that a store keeps for its node, outside the logs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// The key. Its first segment tells who uses it.
+    pub key: String,
+    /// When it was last changed. Of two copies, the later one prevails.
+    pub stamp: Time,
+    /// `None` records a deletion, so that an older copy does not undo it.
+    #[serde(with = "serde_bytes")]
+    pub value: Option<Vec<u8>>,
+}
+
 /// Read access to history. It must reflect every batch that was reported as done, and may reflect the one in flight.
 ///
 /// The methods return no error: an implementation that cannot read must stop the process, like a failed sync.
@@ -137,6 +149,8 @@ pub trait Archive: Send {
     fn list_spellings(&self, link: LinkId, key: &DocumentKey) -> Vec<String>;
     /// Returns up to `limit` consecutive entries of `link`, starting at `first_sequence`.
     fn read_entries(&self, link: LinkId, first_sequence: u64, limit: usize) -> Vec<StoredEntry>;
+    /// Returns up to `limit` records whose keys are from `start` to before `end`, in the order of their keys.
+    fn read_records(&self, start: &str, end: &str, limit: usize) -> Vec<Record>;
     /// Returns up to `limit` rows of `queue` on `link`, from position `from` on.
     fn read_rows(&self, link: LinkId, queue: Queue, from: Position, limit: usize) -> Vec<(Position, Row)>;
 }

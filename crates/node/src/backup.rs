@@ -11,13 +11,10 @@ use rustix::fs::Access;
 use sinbrook_protocol::{Digest, PublicKey};
 use tempfile::{NamedTempFile, TempDir};
 
-use crate::config::{CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, PEER_LIST_FILE_NAME};
-use crate::contacts::{CONTACTS_FILE_NAME, Contacts, OPEN_OFFERS_FILE_NAME};
+use crate::config::{CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME};
 use crate::files::{FileError, PARTIAL_PREFIX, attach_path, read_text_file};
-use crate::recovery::check_restore_finished;
 use crate::store::{self, LEDGER_FILE_NAME, StoreError};
 use crate::transfer_archive::{TRANSFERS_FILE_NAME, TransferStoreError, back_up_transfers};
-use crate::transport::PeerList;
 
 /// The checksum follows the last page, where SQLite ignores it.
 const CHECKSUM_BYTES: usize = 32;
@@ -91,7 +88,6 @@ pub fn create_temporary_backup(data_directory: &Path, output_directory: &Path) -
 }
 
 fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<(), BackupError> {
-    check_restore_finished(data_directory)?;
     Config::load(data_directory)?;
     let copy_lock = COPY_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
     check_free_space(data_directory, file)?;
@@ -103,18 +99,11 @@ fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<(), Backu
     }
     drop(copy_lock);
 
-    // An invitation that is unused now may be used later, and a restore must not make it valid again.
-    let mut contacts = Contacts::load(data_directory)?;
-    let offers_text = serde_json::to_string(&contacts.collect_open_offers()).expect("it has no map");
-    contacts.remove_unused_invitations();
     let connection = Connection::open(file.path())?;
     connection.execute_batch(
         "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; CREATE TABLE files (name TEXT, content TEXT)",
     )?;
     let add_file = |name: &str, content: String| connection.execute("INSERT INTO files VALUES (?, ?)", (name, content));
-    add_file(CONTACTS_FILE_NAME, contacts.to_json())?;
-    add_file(OPEN_OFFERS_FILE_NAME, offers_text)?;
-    add_file(PEER_LIST_FILE_NAME, PeerList::load(data_directory).to_text())?;
     // A replacement writes these in the opposite order, so no backup has the new key with the old tokens.
     for name in [IDENTITY_FILE_NAME, CONFIG_FILE_NAME] {
         let path = data_directory.join(name);

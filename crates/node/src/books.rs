@@ -17,7 +17,6 @@ use sinbrook_protocol::{LinkId, PublicKey, Time};
 use crate::config::ConfigError;
 use crate::contacts::{ContactBook, Contacts};
 use crate::engine::EngineHandle;
-use crate::entry_counts::EntryCounts;
 use crate::store::{Reader, StoreError};
 
 /// How long commits accumulate before the background task applies them.
@@ -35,7 +34,6 @@ pub(crate) struct Books {
     data_directory: Box<Path>,
     engine: EngineHandle,
     contacts: Arc<ContactBook>,
-    pub entry_counts: EntryCounts,
     /// Held from the snapshot of an export until it is recorded, so that the next export sees that record.
     pub export_lock: Mutex<()>,
     background_start: Once,
@@ -55,11 +53,10 @@ impl Books {
             data_directory: data_directory.into(),
             engine,
             contacts,
-            entry_counts: EntryCounts::load(data_directory),
             export_lock: Mutex::new(()),
             background_start: Once::new(),
         });
-        if books.projection.has_file() || books.entry_counts.has_initial_counts() {
+        if books.projection.has_file() {
             books.start_following();
         }
         books
@@ -123,22 +120,16 @@ impl Books {
             (contacts.export_times, contacts.export_closings) = Default::default();
             Ok(())
         };
-        self.contacts.update(replace_exports).await
-    }
-
-    /// Records the length of each log, which the next run cannot derive.
-    pub async fn save_entry_counts(self: &Arc<Self>) {
-        let (books, counts) = (self.clone(), self.engine.read(EntryCounts::collect_counts).await);
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || books.entry_counts.save(counts)).await {
-            tracing::warn!("cannot record the lengths of the logs: {error}");
-        }
+        self.contacts.update::<_, ConfigError>(replace_exports).await?;
+        self.engine.store_decisions().await;
+        Ok(())
     }
 
     fn start_following(self: &Arc<Self>) {
         self.background_start.call_once(|| drop(tokio::spawn(self.clone().follow_commits())));
     }
 
-    /// Keeps the entry counts and any books close to the ledger, so that a read has little to apply.
+    /// Keeps any books close to the ledger, so that a read has little to apply.
     /// It sleeps while nothing is committed.
     async fn follow_commits(self: Arc<Self>) {
         let (mut commits, mut document_commits) = (self.engine.watch_commits(), self.engine.watch_document_commits());
@@ -157,7 +148,6 @@ impl Books {
             {
                 tracing::warn!("the books cannot catch up: {error}");
             }
-            self.save_entry_counts().await;
         }
     }
 

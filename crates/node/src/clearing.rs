@@ -54,6 +54,24 @@ pub fn get_time_zone_name() -> Result<String, String> {
     }
 }
 
+/// A value that replaces one of `config.toml` until the owner edits that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Override<T> {
+    /// The new value.
+    pub value: T,
+    /// The one that `config.toml` had.
+    pub configured: T,
+}
+
+impl<T: Copy + PartialEq> Override<T> {
+    /// Returns the value in effect beside the `configured` one.
+    pub fn select_value(replacement: Option<Self>, configured: T) -> T {
+        replacement
+            .filter(|replacement| replacement.configured == configured)
+            .map_or(configured, |replacement| replacement.value)
+    }
+}
+
 /// What the owner has set.
 #[derive(Clone, Copy, Debug)]
 pub struct ClearingSchedule {

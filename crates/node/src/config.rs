@@ -1,18 +1,18 @@
 //! The files of a data directory other than the ledger: `config.toml` and `identity.key`.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::net::SocketAddr;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::ledger::{Profile, Setting};
+use sinbrook_protocol::recovery::MAX_HOLDER_COUNT;
 use sinbrook_protocol::{Digest, Identity, PublicKey};
 
 use crate::address::validate_dial_address;
-use crate::clearing::{ClearingHours, ClearingSchedule};
+use crate::clearing::{ClearingHours, ClearingSchedule, Override};
+use crate::contacts::Contacts;
 use crate::files::{FileError, attach_path, read_text_file, write_private_file};
 use crate::random::generate_random_bytes;
 
@@ -24,14 +24,9 @@ pub const IDENTITY_FILE_NAME: &str = "identity.key";
 /// Starts a first line that has the firm's first public key, because the seed of that or a later key may be lost.
 pub(crate) const LOST_KEY_PREFIX: &str = "lost";
 
-/// The name of the list of peers in a data directory.
-pub const PEER_LIST_FILE_NAME: &str = "peers.txt";
-
 const MIN_TOKEN_BYTES: usize = 16;
 /// The random part of a token that is bound to a key has this many hexadecimal digits.
 const BOUND_TOKEN_PREFIX_BYTES: usize = 32;
-/// A disk writes this many bytes atomically.
-const SECTOR_BYTES: usize = 512;
 
 /// Why a data directory cannot be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -59,9 +54,6 @@ pub enum ConfigError {
         .0.display()
     )]
     MissingKey(PathBuf),
-    /// A restore has written only some of the files.
-    #[error("a restore into {} was interrupted; repeat `sinbrook restore`", .0.display())]
-    InterruptedRestore(PathBuf),
     /// The node does not take the change now, for this cause.
     #[error("{0}; try again")]
     Unavailable(&'static str),
@@ -79,7 +71,7 @@ pub struct Config {
     pub postal_address: Option<String>,
     /// The ISO 4217 code of every amount.
     pub currency: String,
-    /// Whether the node takes part in clearing. `PUT /v1/clearing` rewrites it.
+    /// Whether the node takes part in clearing, until `PUT /v1/clearing` overrides it.
     pub clearing: bool,
     /// Where the node accepts peers. Without it, the node only dials.
     pub listen_address: Option<SocketAddr>,
@@ -97,7 +89,9 @@ pub struct Config {
     pub api_token: String,
     /// The bearer token for `GET` requests only.
     pub read_only_api_token: String,
-    /// The part of each day in which the node clears. `PUT /v1/clearing` rewrites it.
+    /// How many partners store the recovery record. The default is the maximum of three.
+    pub recovery_holder_count: Option<usize>,
+    /// The part of each day in which the node clears, until `PUT /v1/clearing` overrides it.
     pub clearing_hours: Option<ClearingHours>,
 }
 
@@ -111,6 +105,7 @@ impl Config {
             currency: currency.to_ascii_uppercase(),
             clearing: true,
             clearing_hours: None,
+            recovery_holder_count: None,
             listen_address: None,
             advertised_address: None,
             relay: false,
@@ -138,67 +133,12 @@ impl Config {
 
     /// Replaces `config.toml` in `data_directory` atomically and durably.
     pub fn save(&self, data_directory: &Path) -> Result<(), ConfigError> {
-        let _lock = lock_config_file();
         Ok(write_private_file(data_directory, CONFIG_FILE_NAME, &self.to_toml())?)
     }
 
     /// Returns the text of `config.toml`.
     pub(crate) fn to_toml(&self) -> String {
         toml::to_string(self).expect("the settings are strings and booleans")
-    }
-
-    /// Sets `clearing` in the `config.toml` of `data_directory` durably, and keeps the rest of the file as it is.
-    pub fn save_clearing(data_directory: &Path, is_enabled: bool) -> Result<(), ConfigError> {
-        #[derive(Deserialize)]
-        struct Switch {
-            clearing: toml::Spanned<bool>,
-        }
-        let (_lock, path) = (lock_config_file(), data_directory.join(CONFIG_FILE_NAME));
-        let mut text = read_text_file(&path)?;
-        let Switch { clearing } = toml::from_str(&text)
-            .map_err(|error| ConfigError::Invalid { path: path.clone(), message: error.to_string() })?;
-        if *clearing.get_ref() == is_enabled {
-            // The value may come from a write or a rename whose sync failed. A rename would fail on a mounted file.
-            let Ok(file) = File::options().write(true).open(&path) else {
-                return Ok(write_private_file(data_directory, CONFIG_FILE_NAME, &text)?);
-            };
-            let rewrite_value = || {
-                file.write_all_at(text[clearing.span()].as_bytes(), clearing.span().start as u64)?;
-                file.sync_data()?;
-                File::open(fs::canonicalize(&path)?.parent().unwrap_or(data_directory))?.sync_all()
-            };
-            return Ok(rewrite_value().map_err(attach_path(&path))?);
-        }
-        let (mut span, value) = (clearing.span(), if is_enabled { "true " } else { "false" });
-        span.end += usize::from(!is_enabled && text[span.end..].starts_with(' '));
-        if span.len() != value.len() || span.end > SECTOR_BYTES {
-            text.replace_range(span, value);
-            return Ok(write_private_file(data_directory, CONFIG_FILE_NAME, &text)?);
-        }
-        // This takes a third of the disk requests of a new file, which counts when all nodes of a host switch at once.
-        let write_value =
-            |file: File| file.write_all_at(value.as_bytes(), span.start as u64).and_then(|()| file.sync_data());
-        Ok(File::options().write(true).open(&path).and_then(write_value).map_err(attach_path(&path))?)
-    }
-
-    /// Sets or removes `clearing_hours` in the `config.toml` of `data_directory` durably, and keeps its comments.
-    pub fn save_clearing_hours(data_directory: &Path, hours: Option<ClearingHours>) -> Result<(), ConfigError> {
-        let item = hours.map_or(toml_edit::Item::None, |ClearingHours { start, end }| {
-            let fields = [("start", start), ("end", end)].map(|(name, time)| (name, time.strftime("%R").to_string()));
-            toml_edit::value(toml_edit::InlineTable::from_iter(fields))
-        });
-        Self::edit_file(data_directory, |document| document["clearing_hours"] = item)
-    }
-
-    /// Applies `change` to the `config.toml` of `data_directory` durably, and keeps its comments.
-    pub(crate) fn edit_file(
-        data_directory: &Path,
-        change: impl FnOnce(&mut toml_edit::DocumentMut),
-    ) -> Result<(), ConfigError> {
-        let _lock = lock_config_file();
-        let mut document = Self::read_document(data_directory)?;
-        change(&mut document);
-        Ok(write_private_file(data_directory, CONFIG_FILE_NAME, &document.to_string())?)
     }
 
     /// Returns the `config.toml` of `data_directory` with its comments.
@@ -208,9 +148,12 @@ impl Config {
         document.map_err(|error| ConfigError::Invalid { path, message: error.to_string() })
     }
 
-    /// Returns when the node takes part in clearing.
-    pub fn get_clearing_schedule(&self) -> ClearingSchedule {
-        ClearingSchedule { is_enabled: self.clearing, hours: self.clearing_hours }
+    /// Returns when the node takes part in clearing, with the changes in `contacts`.
+    pub fn get_clearing_schedule(&self, contacts: &Contacts) -> ClearingSchedule {
+        ClearingSchedule {
+            is_enabled: Override::select_value(contacts.clearing_switch, self.clearing),
+            hours: Override::select_value(contacts.clearing_hours, self.clearing_hours),
+        }
     }
 
     /// Returns how the firm presents itself on a trustline.
@@ -246,6 +189,9 @@ impl Config {
         if self.relay && (self.listen_address.is_none() || self.advertised_address.is_none()) {
             return Err("relay = true needs listen_address and advertised_address".into());
         }
+        if self.recovery_holder_count > Some(MAX_HOLDER_COUNT) {
+            return Err(format!("recovery_holder_count must be at most {MAX_HOLDER_COUNT}"));
+        }
         self.clearing_hours.map_or(Ok(()), ClearingHours::validate)?;
         self.advertised_address.as_deref().map_or(Ok(()), validate_dial_address)?;
         self.get_profile()
@@ -254,12 +200,6 @@ impl Config {
             .try_for_each(Setting::validate)
             .map_err(|rejection| rejection.to_string())
     }
-}
-
-/// Excludes this process's other writers of `config.toml`. The lock of the data directory excludes other processes.
-pub(crate) fn lock_config_file() -> MutexGuard<'static, ()> {
-    static WRITER: Mutex<()> = Mutex::new(());
-    WRITER.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// Sets both tokens in the `document` of a `config.toml`.
@@ -280,13 +220,18 @@ pub fn load_identity(data_directory: &Path) -> Result<Identity, ConfigError> {
 
 /// Parses the `text` of an `identity.key`.
 pub(crate) fn parse_identity(text: &str) -> Option<Identity> {
+    parse_key_file(text).and_then(|(lost_key, seeds)| Identity::from_seeds(lost_key, &seeds))
+}
+
+/// Returns the lost first key and the seeds in the `text` of an `identity.key`.
+pub(crate) fn parse_key_file(text: &str) -> Option<(Option<PublicKey>, Vec<[u8; 32]>)> {
     let mut words = text.split_whitespace().peekable();
     let lost_key = match words.next_if_eq(&LOST_KEY_PREFIX) {
         Some(_) => Some(words.next()?.parse().ok()?),
         None => None,
     };
     let seeds: Option<Vec<_>> = words.map(|word| hex::FromHex::from_hex(word).ok()).collect();
-    Identity::from_seeds(lost_key, &seeds?)
+    Some((lost_key, seeds?))
 }
 
 /// Returns the line of a new key in `identity.key`.
@@ -340,20 +285,6 @@ mod tests {
         }
         let result = initialize_data_directory(directory.path(), &config, true);
         assert!(matches!(result, Err(InitializationError::Config(ConfigError::AlreadyInitialized(_)))));
-    }
-
-    #[test]
-    fn saves_the_switch_and_keeps_comments() {
-        for comment in ["# A note\n".into(), format!("# {}\n", "x".repeat(SECTOR_BYTES))] {
-            let directory = tempfile::tempdir().unwrap();
-            let (config, path) = (build_config(), directory.path().join(CONFIG_FILE_NAME));
-            fs::write(&path, comment.clone() + &toml::to_string(&config).unwrap()).unwrap();
-            for clearing in [false, true, true, false] {
-                Config::save_clearing(directory.path(), clearing).unwrap();
-                assert_eq!(Config::load(directory.path()).unwrap(), Config { clearing, ..config.clone() });
-                assert!(fs::read_to_string(&path).unwrap().starts_with(&comment));
-            }
-        }
     }
 
     #[test]

@@ -5,11 +5,8 @@ use std::path::Path;
 use sinbrook_books::report::create_books;
 use sinbrook_protocol::{PublicKey, Signer};
 
-use crate::config::{
-    CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, PEER_LIST_FILE_NAME, generate_key_line, load_identity,
-};
-use crate::files::{FileError, StagedFile, attach_path, create_private_directory, create_private_file};
-use crate::recovery::{check_restore_finished, has_node_data, require_confirmation};
+use crate::config::{CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, generate_key_line, load_identity};
+use crate::files::{FileError, StagedFile, attach_path, create_private_directory};
 use crate::store::{self, StoreError};
 
 /// Why a data directory is not created.
@@ -31,7 +28,7 @@ pub enum InitializationError {
 pub struct Initialization {
     /// The firm's first key. `None` if the directory has a firm's data but no key.
     pub public_key: Option<PublicKey>,
-    /// The directory had a key or data, so its owner must confirm the recovery.
+    /// The directory had a key or data, so the firm is not a new one.
     pub is_recovery: bool,
 }
 
@@ -52,20 +49,16 @@ pub fn initialize_data_directory(
         return Err(ConfigError::AlreadyInitialized(data_directory.into()).into());
     }
     let _lock = lock?;
-    check_restore_finished(data_directory)?;
     let has_key = data_directory.join(IDENTITY_FILE_NAME).exists();
     let mut identity = has_key.then(|| load_identity(data_directory)).transpose()?;
-    let is_recovery = has_key || has_node_data(data_directory);
+    let is_recovery = has_key || store::has_node_data(data_directory);
     if has_books {
         create_books(data_directory).map_err(attach_path(data_directory))?;
     }
-    let text = Config { clearing: config.clearing && !is_recovery, ..config.clone() }.to_toml();
-    let config_file = StagedFile::create(data_directory, CONFIG_FILE_NAME, &text)?;
-    if is_recovery {
-        require_confirmation(data_directory, store::find_outbox_end(data_directory)?)?;
-    } else {
+    let config_file = StagedFile::create(data_directory, CONFIG_FILE_NAME, &config.to_toml())?;
+    if !is_recovery {
         let key_file = StagedFile::create(data_directory, IDENTITY_FILE_NAME, &generate_key_line())?;
-        create_private_file(&data_directory.join(PEER_LIST_FILE_NAME))?;
+        store::create_new_ledger(data_directory)?;
         key_file.commit()?;
         identity = Some(load_identity(data_directory)?);
     }

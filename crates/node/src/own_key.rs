@@ -6,14 +6,15 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{PublicKey, Signer};
 use utoipa::ToSchema;
 
+use crate::calendar::read_wall_clock;
 use crate::config::{
     CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, LOST_KEY_PREFIX, generate_bound_token,
-    generate_key_line, load_identity, lock_config_file, parse_identity, set_tokens,
+    generate_key_line, load_identity, parse_identity, set_tokens,
 };
 use crate::contacts::{ContactWriter, Contacts};
-use crate::files::{FileError, StagedFile, read_text_file, write_private_file};
-use crate::recovery::{check_restore_finished, has_node_data, require_confirmation};
-use crate::store::{self, StoreError};
+use crate::files::{FileError, StagedFile, attach_path, read_text_file, write_private_file};
+use crate::phrase::RecoveryPhrase;
+use crate::store::{self, LEDGER_FILE_NAME, Store, StoreError, has_node_data};
 
 /// The revocations of this many keys fit into a handshake message.
 const MAX_REPLACED_KEYS: usize = 30;
@@ -50,6 +51,10 @@ pub struct NewKey {
     /// The key that each trading partner must approve.
     #[schema(value_type = String)]
     pub signing_key: PublicKey,
+    /// The new recovery phrase. Only backups from before the replacement need the previous one.
+    #[serde(default)]
+    #[schema(required)]
+    pub recovery_phrase: String,
     /// The new bearer token for every request.
     pub api_token: String,
     /// The new bearer token for `GET` requests.
@@ -62,22 +67,50 @@ pub fn replace_key_offline(data_directory: &Path, lost_key: Option<PublicKey>) -
     let lock = store::lock_directory(data_directory);
     Config::load(data_directory)?;
     lost_key.map_or(Ok(()), |key| check_lost_key(data_directory, key))?;
-    let _lock = lock?;
-    check_restore_finished(data_directory)?;
-    let key_text = build_key_text(data_directory, lost_key)?;
-    if lost_key.is_some() && !has_node_data(data_directory) {
-        require_confirmation(data_directory, 0)?;
-        Config::save_clearing(data_directory, false)?;
-    }
-    let mut contacts = Contacts::load(data_directory)?;
-    contacts.remove_unused_invitations();
-    contacts.save(data_directory)?;
+    let lock = lock?;
+    let key_text = if has_node_data(data_directory) {
+        store::check_conversion(data_directory, read_wall_clock())?;
+        let mut store = Store::open_locked(data_directory, lock.try_clone().map_err(StoreError::Io)?)?;
+        let reader = store.open_reader()?;
+        let key_text = build_key_text(data_directory, lost_key, reader.is_restored()?)?;
+        let mut contacts = Contacts::read(&reader)?;
+        contacts.remove_unused_invitations();
+        contacts.save(&mut store)?;
+        key_text
+    } else {
+        let path = data_directory.join(LEDGER_FILE_NAME);
+        let key_text = build_key_text(data_directory, lost_key, !path.exists())?;
+        // Without the ledger of a new firm, the node starts in restored mode.
+        if lost_key.is_some() && path.exists() {
+            std::fs::remove_file(&path).map_err(attach_path(&path))?;
+        }
+        key_text
+    };
     write_new_secrets(data_directory, &key_text)
 }
 
+/// Returns the recovery phrase of `data_directory`, and records that the owner has it. `None` means that the running node
+/// must be asked.
+pub fn read_phrase_offline(data_directory: &Path) -> Result<Option<RecoveryPhrase>, ReplaceKeyError> {
+    let lock = match store::lock_directory(data_directory) {
+        Err(StoreError::InUse(_)) => return Ok(None),
+        result => result,
+    };
+    let phrase = RecoveryPhrase::load(data_directory)?;
+    // A ledger of an earlier format stays as it is, because its release may run again.
+    if let Ok(contacts @ Contacts { needs_phrase: true, .. }) = Contacts::load(data_directory) {
+        Contacts { needs_phrase: false, ..contacts }.save(&mut Store::open_locked(data_directory, lock?)?)?;
+    }
+    Ok(Some(phrase))
+}
+
 /// Replaces the key of the running node in `data_directory`, which must restart if its files have changed.
-pub(crate) fn replace_key_online(data_directory: &Path, writer: &mut ContactWriter) -> Result<NewKey, ReplaceKeyError> {
-    let key_text = build_key_text(data_directory, None)?;
+pub(crate) fn replace_key_online(
+    data_directory: &Path,
+    writer: &mut ContactWriter,
+    is_restored: bool,
+) -> Result<NewKey, ReplaceKeyError> {
+    let key_text = build_key_text(data_directory, None, is_restored)?;
     writer.apply_change(|contacts| {
         contacts.remove_unused_invitations();
         Ok::<_, ConfigError>(())
@@ -95,14 +128,17 @@ fn check_lost_key(data_directory: &Path, first_key: PublicKey) -> Result<(), Rep
 }
 
 /// Returns the text of `identity.key` with a new key at its end. With a `lost_key`, the file may be missing or damaged.
-fn build_key_text(data_directory: &Path, mut lost_key: Option<PublicKey>) -> Result<String, ReplaceKeyError> {
+fn build_key_text(
+    data_directory: &Path,
+    mut lost_key: Option<PublicKey>,
+    is_restored: bool,
+) -> Result<String, ReplaceKeyError> {
     let old_text = match load_identity(data_directory) {
         Ok(identity) if identity.get_replaced_keys().len() >= MAX_REPLACED_KEYS => {
             return Err(ReplaceKeyError::TooManyKeys);
         }
         Ok(identity) => {
             // A backup lacks the keys that were made after it.
-            let is_restored = Contacts::load(data_directory)?.unconfirmed_restore.is_some();
             lost_key = lost_key.or(is_restored.then(|| identity.get_public_key()));
             read_text_file(&data_directory.join(IDENTITY_FILE_NAME))?
         }
@@ -120,7 +156,6 @@ fn write_new_secrets(data_directory: &Path, key_text: &str) -> Result<NewKey, Re
     let identity = parse_identity(key_text).expect("the text has valid lines and a new seed");
     let (public_key, signing_key) = (identity.get_public_key(), identity.get_signing_key());
     let [api_token, read_only_api_token] = [(); 2].map(|()| generate_bound_token(signing_key));
-    let _lock = lock_config_file();
     let mut document = Config::read_document(data_directory)?;
     let old_config_text = document.to_string();
     set_tokens(&mut document, &api_token, &read_only_api_token);
@@ -134,5 +169,6 @@ fn write_new_secrets(data_directory: &Path, key_text: &str) -> Result<NewKey, Re
         }
         return Err(error.into());
     }
-    Ok(NewKey { public_key, signing_key, api_token, read_only_api_token })
+    let recovery_phrase = RecoveryPhrase::list_phrases(key_text).remove(0).to_string();
+    Ok(NewKey { public_key, signing_key, recovery_phrase, api_token, read_only_api_token })
 }

@@ -14,7 +14,7 @@ use rustix::process::{
     Resource, Rlimit, Signal, getpriority_process, getrlimit, set_parent_process_death_signal, setpriority_process,
     setrlimit,
 };
-use sinbrook_protocol::{LinkId, Node, Signer};
+use sinbrook_protocol::{Node, Signer};
 use sinbrook_sqlite::temporary_files::set_temporary_directory;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -22,18 +22,17 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::api::{AppState, serve_api};
 use crate::calendar::read_wall_clock;
-use crate::config::{Config, ConfigError, load_identity};
-use crate::contacts::ContactBook;
+use crate::config::{Config, ConfigError, IDENTITY_FILE_NAME, load_identity};
+use crate::contacts::{ContactBook, Contacts};
 use crate::descriptors::{MIN_FILE_LIMIT, get_file_limit};
-use crate::engine::{Engine, EngineError, LogLengths, ThreadPriority};
-use crate::files::remove_temporary_files;
+use crate::engine::{Engine, EngineError, ThreadPriority};
+use crate::files::{read_text_file, remove_temporary_files};
 use crate::invitation::Invitations;
 use crate::peer::{self, Endpoint, Relay};
 use crate::profile::announce_profile;
-use crate::recovery::{check_restore_finished, find_recovery_end, record_rollback};
+use crate::recovery::{build_recovery_options, follow_recovery};
 use crate::store::{Store, StoreError, check_conversion, is_ledger_owner, lock_directory};
-use crate::transport::PeerTable;
-use crate::withdrawals::{REFUSED_FILE_NAME, load_positions, load_withdrawals};
+use crate::transport::{PeerList, PeerTable};
 
 /// How long a new process waits for a killed one to release the data directory and the ports.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -103,12 +102,8 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<(), RunErr
         true => retry_until_released(|| lock_directory(data_directory), is_in_use)?,
         false => return Err(ConfigError::NotInitialized(data_directory.into()).into()),
     };
-    check_restore_finished(data_directory)?;
     remove_temporary_files(data_directory);
     set_temporary_directory(data_directory)?;
-    if Config::load(data_directory)?.clearing_hours.is_some() {
-        crate::clearing::get_time_zone_name().map_err(io::Error::other)?;
-    }
     raise_open_file_limit()?;
     if get_file_limit() < MIN_FILE_LIMIT {
         return Err(RunError::FileLimit(get_file_limit()));
@@ -141,30 +136,36 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     let (stop_signal, exit_signal) = (watch_stop_signals()?, watch_stop_signals()?);
     // With a handler, a write beyond the file size limit fails with an error instead of killing the process.
     drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
-    let (mut config, identity) = (Config::load(data_directory)?, load_identity(data_directory)?);
+    let (config, identity) = (Config::load(data_directory)?, load_identity(data_directory)?);
     if is_ledger_owner(data_directory, identity.get_public_key())? == Some(false) {
         return Err(RunError::OtherOwner);
     }
-    let contacts = ContactBook::open(data_directory)?;
-    if config.clearing && contacts.get().unconfirmed_restore.is_some() {
-        config.clearing = false;
-        Config::save_clearing(data_directory, false)?;
-    }
     check_conversion(data_directory, read_wall_clock())?;
-    let store = Store::open_locked(data_directory, directory_lock)?;
-    let recovery_end = find_recovery_end(data_directory, contacts.get().unconfirmed_restore.is_some())?;
-    let withdrawals = load_withdrawals(data_directory)?;
-    let refusals = load_positions(data_directory, REFUSED_FILE_NAME)?;
-    let withdrawn_trustlines = withdrawals.iter().map(|withdrawal| withdrawal.0).collect();
+    let mut store = Store::open_locked(data_directory, directory_lock)?;
+    let (contacts, peer_list) = load_settings(&mut store, &config)?;
+    if config.listen_address.is_none() || config.advertised_address.is_none() {
+        store.start_locator_copy()?;
+    }
+    let schedule = config.get_clearing_schedule(&contacts);
+    schedule.hours.map(|_| crate::clearing::get_time_zone_name()).transpose().map_err(io::Error::other)?;
     let peer_listener = config.listen_address.map(|address| bind_port("listen_address", address)).transpose()?;
     let api_listener = bind_port("api_address", config.api_address)?;
 
     let public_key = identity.get_public_key();
-    let peers = Arc::new(PeerTable::open(data_directory, public_key, &config));
-    let (dial_sender, dial_requests) = mpsc::unbounded_channel();
-    let is_clearing = config.get_clearing_schedule().is_active();
-    let log_lengths = LogLengths::open(data_directory, contacts.get().unconfirmed_restore.is_some());
-    let (engine, handle) = Engine::new(peers.clone(), store, log_lengths, identity.clone(), is_clearing, dial_sender)?;
+    let peers = Arc::new(PeerTable::new(peer_list, public_key, &config));
+    let ((dial_sender, dial_requests), (event_sender, recovery_events)) =
+        (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+    let key_text = read_text_file(&data_directory.join(IDENTITY_FILE_NAME)).map_err(ConfigError::from)?;
+    let recovery_options = build_recovery_options(&config, key_text);
+    let (engine, handle) = Engine::new(
+        peers.clone(),
+        store,
+        identity.clone(),
+        schedule.is_active(),
+        recovery_options,
+        dial_sender,
+        event_sender,
+    )?;
     let (result_sender, engine_result) = oneshot::channel();
     thread::Builder::new().name("engine".into()).spawn(move || result_sender.send(engine.run()))?;
     let _boost = ThreadPriority::get_current().start_boost();
@@ -175,38 +176,23 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
         return Err(RunError::OtherCurrency(currency));
     }
 
-    let (now, written_off) = (handle.read_time(), contacts.get());
-    handle.update(move |node| written_off.exclude_write_offs(node, now)).await;
+    let contacts = ContactBook::new(contacts, handle.clone());
+    handle.apply_restrictions(contacts.clone()).await;
 
-    let decisions = contacts.get();
-    handle.update(move |node| decisions.apply_key_policies(node, now)).await;
-
-    let outbox_end = contacts.get().unconfirmed_restore;
-    let restrict_outbox = move |node: &mut Node| {
-        withdrawals.into_iter().for_each(|(trustline, position)| node.repeat_withdrawal(trustline, position));
-        refusals.into_iter().for_each(|(link, position)| node.skip_outbox_position(LinkId(link), position));
-        outbox_end.into_iter().for_each(|_| node.enter_restored_mode(now));
-    };
-    handle.update(restrict_outbox).await;
-
-    let invitations = Invitations {
-        own_key: public_key,
-        profile: config.get_profile(),
-        contacts: contacts.clone(),
-        peers,
-        engine: handle.clone(),
-    };
+    let invitations =
+        Invitations { own_key: public_key, profile: config.get_profile(), contacts, peers, engine: handle.clone() };
     let endpoint = Arc::new(Endpoint::new(&identity, handle.clone(), invitations, config.relay.then(Relay::default)));
     // An empty log may be a lost one, and a restored one may be old. Either can lack the latest profile.
-    let has_empty_log =
-        |node: &Node| node.iter_links().any(|link| node.get_trustline(link).record.state.head.entry_count == 0);
-    let must_catch_up =
-        identity.get_signing_key() != public_key || outbox_end.is_some() || handle.look_up(has_empty_log).await;
+    let may_lack_entries = |node: &Node| {
+        node.is_restored() || node.iter_links().any(|link| node.get_trustline(link).record.state.head.entry_count == 0)
+    };
+    let must_catch_up = identity.get_signing_key() != public_key || handle.look_up(may_lack_entries).await;
     tokio::spawn(announce_profile(handle.clone(), config.get_profile(), must_catch_up));
     tracing::info!(name = config.name, %public_key, api_url = config.get_api_url(), "the node is running");
-    let state = AppState::new(handle.clone(), config, data_directory, identity, endpoint.clone(), recovery_end);
+    let state = AppState::new(handle.clone(), config, data_directory, identity, endpoint.clone());
     state.service.convert_transfers().await;
-    tokio::spawn(endpoint.clone().resume_invitations(withdrawn_trustlines));
+    tokio::spawn(follow_recovery(state.clone(), recovery_events));
+    tokio::spawn(endpoint.clone().resume_invitations());
     tokio::spawn(endpoint.clone().dial_own_addresses());
     tokio::spawn(peer::run_dialer(dial_requests, endpoint.clone()));
     if options.is_supervised {
@@ -229,15 +215,22 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
         tracing::debug!("the API has stopped");
         endpoint.drain_relay().await;
         drain.await.ok();
-        state.books.save_entry_counts().await;
         handle.shut_down().await;
     });
-    match engine_result.await.map_err(|_| io::Error::other("the engine thread panicked"))? {
-        Err(EngineError::RolledBack { outbox_end }) => record_rollback(data_directory, &contacts, outbox_end).await?,
-        result => result?,
-    }
+    engine_result.await.map_err(|_| io::Error::other("the engine thread panicked"))??;
     tracing::info!("the node has stopped");
     Ok(exit_signal.now_or_never().is_none())
+}
+
+/// Reads the settings of `store`, and ends each override of a value that the owner has since edited in `config`.
+fn load_settings(store: &mut Store, config: &Config) -> Result<(Contacts, PeerList), StoreError> {
+    let reader = store.open_reader()?;
+    let mut contacts = Contacts::read(&reader)?;
+    let has_new_switch = contacts.clearing_switch.take_if(|old| old.configured != config.clearing).is_some();
+    if contacts.clearing_hours.take_if(|old| old.configured != config.clearing_hours).is_some() || has_new_switch {
+        contacts.save(store)?;
+    }
+    Ok((contacts, PeerList::read(&reader)?))
 }
 
 fn watch_stop_signals() -> io::Result<impl Future<Output = ()>> {

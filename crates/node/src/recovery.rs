@@ -1,98 +1,76 @@
-//! A data directory that comes from a backup or from the key alone.
-//!
-//! It lacks the owner's later decisions, so the node does nothing final by itself until the owner confirms. It learns of
-//! later trustlines only as their peers dial.
+//! The node's side of the recovery record: it applies the settings that the core has taken back from the holders.
 
-use std::fs;
-use std::io;
-use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use crate::config::{ConfigError, PEER_LIST_FILE_NAME};
-use crate::contacts::{ContactBook, ContactWriter, Contacts};
-use crate::entry_counts::EntryCounts;
-use crate::files::{build_private_options, write_private_file};
-use crate::store::LEDGER_FILE_NAME;
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::Node;
+use sinbrook_protocol::recovery::{MAX_HOLDER_COUNT, RecoveryOptions};
+use tokio::sync::mpsc::UnboundedReceiver;
 
-/// An empty file that exists from the first to the last write of a restore. Only another restore runs meanwhile.
-pub(crate) const RESTORE_MARKER_FILE_NAME: &str = "restoring";
-/// A file with the Unix time at the start of the last recovery, which may span restarts. If an earlier release has left it
-/// empty, its modification time counts.
-const MARKER_FILE_NAME: &str = "recovered";
+use crate::api::AppState;
+use crate::calendar::read_wall_clock;
+use crate::config::{Config, ConfigError};
+use crate::contacts::{ContactWriter, Contacts};
+use crate::engine::RecoveryEvent;
+use crate::profile::announce_profile;
+use crate::store::Reader;
+use crate::transport::PeerList;
+
 /// Running peers dial within a minute. This also covers one that is switched off overnight.
 const RECOVERY_DURATION: Duration = Duration::from_hours(24);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// Pauses the documents below position `outbox_end` of the stopped node in `data_directory`, and makes it start with
-/// clearing off. Setting the switch confirms the restore.
-pub(crate) fn require_confirmation(data_directory: &Path, outbox_end: u64) -> Result<(), ConfigError> {
-    let mut contacts = Contacts::load(data_directory)?;
-    contacts.unconfirmed_restore = contacts.unconfirmed_restore.max(Some(outbox_end));
-    contacts.save(data_directory)
+/// The files of a data directory besides the ledger, as every partner stores them in the encrypted locator.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Bootstrap {
+    /// The text of `identity.key`.
+    pub key_text: String,
+    /// The settings, with empty tokens.
+    pub config: Config,
 }
 
-/// Makes the next run treat `data_directory`, which was rolled back, like a restored backup. Its engine has stopped.
-pub(crate) async fn record_rollback(
-    data_directory: &Path,
-    contacts: &ContactBook,
-    outbox_end: u64,
-) -> Result<(), ConfigError> {
-    tracing::warn!("a peer has proved that the data directory was rolled back, so the node restarts as a restored one");
-    EntryCounts::mark_restored(data_directory)?;
-    let require_confirmation = move |writer: &mut ContactWriter| {
-        writer.close();
-        writer.apply_change(|contacts| {
-            contacts.remove_unused_invitations();
-            contacts.unconfirmed_restore = contacts.unconfirmed_restore.max(Some(outbox_end));
-            Ok(())
-        })
-    };
-    contacts.run_exclusively(require_confirmation).await
+/// Returns the options of a node with `config`, whose `identity.key` has `key_text`.
+pub(crate) fn build_recovery_options(config: &Config, key_text: String) -> RecoveryOptions {
+    let holder_count = config.recovery_holder_count.unwrap_or(MAX_HOLDER_COUNT);
+    let config = Config { api_token: String::new(), read_only_api_token: String::new(), ..config.clone() };
+    let bootstrap = serde_json::to_string(&Bootstrap { key_text, config }).expect("the settings have no map");
+    RecoveryOptions { holder_count, bootstrap }
 }
 
-/// Fails if a restore into `data_directory` has started and not ended.
-pub(crate) fn check_restore_finished(data_directory: &Path) -> Result<(), ConfigError> {
-    match data_directory.join(RESTORE_MARKER_FILE_NAME).exists() {
-        true => Err(ConfigError::InterruptedRestore(data_directory.into())),
-        false => Ok(()),
-    }
+/// Returns whether a peer may still dial with a trustline that `node` has lost and no holder has returned.
+pub(crate) fn may_lack_trustlines(node: &Node) -> bool {
+    node.is_restored() || node.get_confirmed_at().is_some_and(|time| read_wall_clock() < time + RECOVERY_DURATION)
 }
 
-/// Returns whether `data_directory` has a ledger or peers, which belong to one first key.
-pub(crate) fn has_node_data(data_directory: &Path) -> bool {
-    let has_peers = data_directory.join(PEER_LIST_FILE_NAME).metadata().is_ok_and(|metadata| metadata.len() > 0);
-    has_peers || data_directory.join(LEDGER_FILE_NAME).exists()
-}
-
-/// Returns whether a node has ever started in `data_directory` from a backup or from the key alone.
-pub(crate) fn was_recovered(data_directory: &Path) -> bool {
-    data_directory.join(MARKER_FILE_NAME).exists()
-}
-
-/// Returns the end of the time in which the node may have trustlines that it does not know. That time starts now if the
-/// node `is_restored` or the list of peers is missing. Call it before the engine writes that list.
-pub(crate) fn find_recovery_end(data_directory: &Path, is_restored: bool) -> io::Result<Option<SystemTime>> {
-    let marker_path = data_directory.join(MARKER_FILE_NAME);
-    let peer_list_path = data_directory.join(PEER_LIST_FILE_NAME);
-    if is_restored || !peer_list_path.exists() {
-        write_recovery_start(data_directory, SystemTime::now())?;
-        build_private_options().open(peer_list_path)?;
-    }
-    let text = match fs::read_to_string(&marker_path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        result => result.unwrap_or_default(),
-    };
-    let started_at = match text.trim().parse::<u32>() {
-        Ok(seconds) => SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.into()),
-        Err(_) => {
-            let modified_at = fs::metadata(marker_path)?.modified()?;
-            write_recovery_start(data_directory, modified_at).ok();
-            modified_at
+/// Acts on the engine's `events` until the node stops.
+pub(crate) async fn follow_recovery(state: AppState, mut events: UnboundedReceiver<RecoveryEvent>) {
+    let mut profile_task: Option<tokio::task::JoinHandle<()>> = None;
+    while let Some(event) = events.recv().await {
+        if event == RecoveryEvent::SettingsRecovered {
+            // The node compares no log meanwhile, because the settings may forbid that.
+            while let Err(error) = reload_settings(&state).await {
+                tracing::warn!("cannot apply the settings of the recovery record: {error}");
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+            state.apply_settings().await;
+            state.engine.update(Node::handle_settings_applied).await;
+            tokio::spawn(state.endpoint.clone().resume_invitations());
         }
-    };
-    Ok(Some(started_at + RECOVERY_DURATION))
+        let task = tokio::spawn(announce_profile(state.engine.clone(), state.config.get_profile(), true));
+        profile_task.replace(task).inspect(|previous| previous.abort());
+    }
 }
 
-fn write_recovery_start(data_directory: &Path, time: SystemTime) -> io::Result<()> {
-    let seconds = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
-    write_private_file(data_directory, MARKER_FILE_NAME, &format!("{seconds}\n")).map_err(io::Error::other)
+async fn reload_settings(state: &AppState) -> Result<(), ConfigError> {
+    let (data_directory, peers) = (state.data_directory.clone(), state.peers.clone());
+    let reload = move |writer: &mut ContactWriter| {
+        let read_settings = |reader: Reader| Ok((Contacts::read(&reader)?, PeerList::read(&reader)?));
+        let (contacts, peer_list) = Reader::open(&data_directory)
+            .and_then(read_settings)
+            .map_err(|error| ConfigError::Invalid { path: data_directory.to_path_buf(), message: error.to_string() })?;
+        writer.replace_contacts(contacts);
+        peers.merge_addresses(peer_list);
+        Ok(())
+    };
+    state.contacts.run_exclusively(reload).await
 }

@@ -6,11 +6,13 @@
 //! - [`ledger`]: the hash-chained log that two firms share, and its replication.
 //! - [`discovery`]: soft state that finds debt cycles.
 //! - [`lift`]: the hash-locked commit that cancels one cycle.
+//! - [`recovery`]: the encrypted record that a node stores with its partners.
 //! - [`wire`] and [`storage`]: what a node sends and what it writes.
 
 mod connection;
 mod instance;
 pub mod node;
+pub mod recovery;
 pub mod storage;
 pub mod wire;
 

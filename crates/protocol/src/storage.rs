@@ -4,8 +4,10 @@
 //! [`Node::handle_write_done`](crate::Node::handle_write_done). History stays out of memory: the core reads it
 //! through an [`Archive`].
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
-pub use sinbrook_ledger::{Archive, OutboxRecord, Refusal, StoredEntry, TrustlineRecord};
+pub use sinbrook_ledger::{Archive, OutboxRecord, Record, Refusal, StoredEntry, TrustlineRecord};
 use sinbrook_ledger::{LiftId, LinkId, RowChanges, Time};
 use sinbrook_lift::{LiftRecord, Split};
 
@@ -46,6 +48,25 @@ pub enum Write {
     DismissRefusal(i64),
     /// Replaces the node's [`RestoredMode`].
     RestoredMode(RestoredMode),
+    /// Inserts or replaces a record. Its stamp is raised above that of the replaced one.
+    Record(Box<Record>),
+    /// Does the same, unless the stored record has the same stamp or a later one.
+    MergeRecord(Box<Record>),
+    /// Deletes the records with these keys without a trace.
+    DeleteRecords(Range<String>),
+}
+
+/// Starts the key of each setting. Settings are the records that are part of the recovery record.
+pub const SETTING_PREFIX: &str = "settings/";
+
+/// Returns the key of the record of setting `key` in `section`.
+pub fn format_setting_key(section: &str, key: &str) -> String {
+    format!("{SETTING_PREFIX}{section}/{key}")
+}
+
+/// Returns a key that follows all keys that start with `prefix`, and precedes all other later ones.
+pub fn get_prefix_end(prefix: &str) -> String {
+    format!("{prefix}{}", char::MAX)
 }
 
 /// The last time that the node has found its data to be old, and whether it still acts on that.

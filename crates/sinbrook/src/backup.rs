@@ -15,8 +15,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::testnet::block_on;
 
 /// What the owner of a restored data directory must do.
-pub const CONFIRMATION_NOTE: &str = "Clearing is off, and earlier queued documents wait. Import the bank statements \
-    and repeat the write-offs, blocks, withdrawals and settings that this directory lacks, then confirm with `sinbrook clearing on` or `off`.";
+pub const CONFIRMATION_NOTE: &str = "The node takes its later settings from the partners that hold its recovery record, \
+    and then resumes by itself. If none has it, `sinbrook attention` says what to do.";
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -45,8 +45,8 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             (format!("Wrote {}. It holds the private key, so keep it secret.", arguments.file.display()), arguments)
         }
         Command::Restore(arguments) => {
-            let Restoration { config, conflicts } = restore_backup(&arguments.file, &arguments.data_directory)?;
-            conflicts.iter().for_each(|conflict| eprintln!("{conflict}"));
+            let Restoration { config, notes } = restore_backup(&arguments.file, &arguments.data_directory)?;
+            notes.iter().for_each(|note| eprintln!("{note}"));
             let text = format!(
                 "Restored {}. Make sure that its previous node is stopped, then run: sinbrook run --data-directory {}\n\
                  It fetches everything since the backup from its peers.\n{CONFIRMATION_NOTE}",

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use sinbrook_node::config::{self, Config, ConfigError};
 use sinbrook_node::initialization::{Initialization, initialize_data_directory};
+use sinbrook_node::phrase::RecoveryPhrase;
 use sinbrook_node::random::generate_random_bytes;
 use sinbrook_protocol::currency::get_decimal_count;
 
@@ -84,6 +85,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     println!("  Public key  {public_key}");
     println!("  Peers dial  {}", config.advertised_address.as_deref().unwrap_or("nothing: this node dials them"));
     println!("  API         {} (the token is in {})", config.get_api_url(), config::CONFIG_FILE_NAME);
+    if !is_recovery {
+        println!("{}", crate::recovery::format_phrase(&RecoveryPhrase::load(&arguments.data_directory)?.to_string()));
+    }
     println!("Start the node with: sinbrook run --data-directory {data_directory}");
     Ok(())
 }
@@ -108,7 +112,7 @@ fn choose_address(
 }
 
 /// Returns the `host:port` at which other programs reach `listen_address`.
-fn get_dial_address(listen_address: SocketAddr) -> String {
+pub fn get_dial_address(listen_address: SocketAddr) -> String {
     if !listen_address.ip().is_unspecified() {
         return listen_address.to_string();
     }

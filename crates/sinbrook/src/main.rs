@@ -16,6 +16,7 @@ mod listing;
 mod log_writer;
 mod page;
 mod payments;
+mod recovery;
 mod report;
 mod run;
 mod scenario;
@@ -74,6 +75,8 @@ enum Command {
     Backup(backup::Command),
     #[command(flatten)]
     Keys(keys::Command),
+    #[command(flatten)]
+    Recovery(recovery::Command),
     /// Print the OpenAPI document of the HTTP API
     Openapi,
     /// Print a shell completion script
@@ -100,6 +103,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Documents(command) => documents::run_command(command),
         Command::Payments(command) => payments::run_command(command),
         Command::Keys(command) => keys::run_command(command),
+        Command::Recovery(command) => recovery::run_command(command),
         Command::Backup(command) => backup::run_command(command),
         Command::Report(command) => report::run_command(command),
         Command::Openapi => Ok(writeln!(io::stdout(), "{:#}", sinbrook_node::api::openapi::build_document())?),

@@ -182,7 +182,8 @@ fn describe_share(share: SetOffShare) -> String {
 }
 
 fn print_status(action: &ActionArguments) -> anyhow::Result<()> {
-    let response: Value = action.connection.connect()?.get("/v1/status", &[])?;
+    let client = action.connection.connect()?;
+    let response: Value = client.get("/v1/status", &[])?;
     let status: Status = serde_json::from_value(response.clone())?;
     let lines = [
         format!("Firm        {} ({})", status.name, status.currency),
@@ -209,6 +210,7 @@ fn print_status(action: &ActionArguments) -> anyhow::Result<()> {
         format!("Written off {} (trustlines: {})", status.totals.written_off, status.written_off_count),
         format!("Queued      {} documents", status.pending_count),
         format!("Clearing    {}", if status.clearing { "on" } else { "off" }),
+        format!("Recovery    {}", crate::recovery::describe_recovery(&client).unwrap_or("unknown".into())),
     ];
     action.print_result(&response, &lines.join("\n"))
 }

@@ -47,7 +47,7 @@ pub enum ReportError {
     },
     /// A journal or an accounting export may lack a whole trustline.
     #[error(
-        "this node was restored or has lost peers.txt, and learns of a trustline that it lacks only when that peer dials: \
+        "this node has lost its ledger or was restored, and learns of a trustline that it lacks only when that peer dials: \
          confirm a restore and wait a day, or check that no trustline is missing and set allow_stale"
     )]
     Recovering,

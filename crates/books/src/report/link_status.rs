@@ -49,8 +49,8 @@ pub struct LinkStatus {
     pub violation: Option<String>,
     /// Neither of the two logs continues the other.
     pub has_log_conflict: bool,
-    /// The number of entries that this node once had, and that neither end had when they compared their logs.
-    pub lost_entry_count: u64,
+    /// Set if the log has lost entries, or may have because both ends have lost their disks: the number of known ones.
+    pub lost_entry_count: Option<u64>,
     /// The last time that two instances of one end met.
     pub duplicate: Option<Duplicate>,
 }

@@ -13,6 +13,7 @@ mod defaults;
 mod documents;
 mod follower;
 mod history;
+mod import;
 mod keys;
 mod lifts;
 mod lost_rejections;

@@ -70,18 +70,6 @@ impl Replica {
         }
     }
 
-    /// Repeats an earlier run's withdrawal at outbox `position` before the first connection, since the disk may be
-    /// older than that. No later document gets that position.
-    pub fn repeat_withdrawal(&mut self, position: u64, effects: &mut dyn Effects) {
-        self.skip_position(position);
-        let _not_queued = self.withdraw_document(position, true, effects);
-    }
-
-    /// Gives no later document the outbox `position` of an earlier run, even if the clock is behind it.
-    pub fn skip_position(&mut self, position: u64) {
-        self.outbox.advance_position(Time(position as i64).shift(1));
-    }
-
     /// Returns whether `entry` has a paused document of this node.
     pub(super) fn is_paused_entry(&self, entry: &Entry) -> bool {
         let Operation::Document(document) = &entry.operation else { return false };
@@ -101,7 +89,7 @@ impl Replica {
     ///
     /// One that was queued before a catch-up may also be newer than the old disk, which only the clocks can tell. If the
     /// clock has stepped back behind its submission or behind the log, it counts as older.
-    fn mark_outdated_documents(&mut self, booked_at: Time, clocks: Clocks, effects: &mut dyn Effects) {
+    pub(super) fn mark_outdated_documents(&mut self, booked_at: Time, clocks: Clocks, effects: &mut dyn Effects) {
         let has_advanced = booked_at > self.loaded_booked_at;
         for position in self.outbox.list_restored_positions() {
             let is_recent = has_advanced && (booked_at..=clocks.wall_time).contains(&Time(position as i64));

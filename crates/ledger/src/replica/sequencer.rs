@@ -231,6 +231,24 @@ impl Replica {
         self.reconcile_logs(target, clocks, effects)
     }
 
+    /// Confirms `entry` of the recovery record, which the tail may have.
+    pub(super) fn adopt_entry(
+        &mut self,
+        entry: Entry,
+        clocks: Clocks,
+        effects: &mut dyn Effects,
+    ) -> Result<(), Rejection> {
+        if self.tail.front().is_some_and(|own| own.stored.entry != entry) {
+            self.drop_tail(effects);
+        }
+        if self.tail.is_empty() {
+            self.restore_backdating(&entry);
+            self.append_entry(entry, effects)?;
+        }
+        self.confirm_next_entry(clocks, effects);
+        Ok(())
+    }
+
     /// Drops a tail from an old disk that the follower never wrote. Its own documents return to the outbox.
     fn drop_tail(&mut self, effects: &mut dyn Effects) {
         let dropped = std::mem::take(&mut self.tail);

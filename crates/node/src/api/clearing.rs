@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use sinbrook_books::report::settings::{SetOffControl, deserialize_present};
+use sinbrook_protocol::Node;
 use sinbrook_protocol::ledger::{SET_OFF_CLAUSE, Setting};
 use tokio::sync::watch;
 use utoipa::ToSchema;
@@ -13,8 +14,7 @@ use utoipa_axum::routes;
 
 use super::terms::SetOffChange;
 use super::{ApiError, AppState, Json};
-use crate::clearing::{ClearingHours, ClearingSchedule, get_time_zone_name};
-use crate::config::Config;
+use crate::clearing::{ClearingHours, ClearingSchedule, Override, get_time_zone_name};
 use crate::contacts::Contacts;
 use crate::engine::EngineHandle;
 
@@ -54,16 +54,32 @@ struct ClearingChange {
 }
 
 impl Clearing {
-    fn new(state: &AppState) -> Self {
+    async fn read(state: &AppState) -> Self {
+        let is_restored = state.engine.look_up(Node::is_restored).await;
         let schedule = *state.clearing.borrow();
         Self {
-            enabled: schedule.is_enabled,
+            enabled: schedule.is_enabled && !is_restored,
             hours: schedule.hours,
             time_zone: get_time_zone_name().ok(),
             default_set_off: Some(state.contacts.get().default_set_off.into()),
-            active: schedule.is_active(),
+            active: schedule.is_active() && !is_restored,
             set_off_clause: SET_OFF_CLAUSE.into(),
         }
+    }
+}
+
+impl AppState {
+    /// Puts the stored clearing switch and hours into effect.
+    async fn apply_schedule(&self) {
+        let schedule = self.config.get_clearing_schedule(&self.contacts.get());
+        self.clearing.send_replace(schedule);
+        self.engine.set_clearing(schedule.is_active()).await;
+    }
+
+    /// Puts all stored settings into effect, after the recovery record has changed them.
+    pub(crate) async fn apply_settings(&self) {
+        self.engine.apply_restrictions(self.contacts.clone()).await;
+        self.apply_schedule().await;
     }
 }
 
@@ -74,13 +90,13 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 /// Show whether clearing is on
 #[utoipa::path(get, path = "/v1/clearing", tag = "node", responses((status = 200, body = Clearing)))]
 async fn get_clearing(State(state): State<AppState>) -> Json<Clearing> {
-    Json(Clearing::new(&state))
+    Json(Clearing::read(&state).await)
 }
 
 /// Switch clearing on or off, or set its hours or the terms of new trustlines
 ///
-/// The switch and the hours are kept in `config.toml`, so they survive a restart and the loss of the ledger. Lifts that have
-/// started still finish. After a restore, giving `enabled` confirms it, which sends the backup's queued documents.
+/// The switch and the hours override those of `config.toml` until that is edited. Lifts that have started still finish.
+/// Giving `enabled` confirms a restore that no holder has completed, which sends the earlier queued documents.
 #[utoipa::path(put, path = "/v1/clearing", tag = "node", request_body = ClearingChange,
     responses((status = 200, body = Clearing)))]
 async fn put_clearing(
@@ -93,31 +109,37 @@ async fn put_clearing(
     if let Some(hours) = change.hours.flatten() {
         hours.validate().and(get_time_zone_name()).map_err(ApiError::invalid)?;
     }
-    if let Some(change) = change.default_set_off {
-        let change_terms = move |contacts: &mut Contacts| {
-            contacts.default_set_off = change.apply(contacts.default_set_off);
-            contacts.default_set_off.to_settings().iter().try_for_each(Setting::validate).map_err(ApiError::invalid)
-        };
-        state.contacts.update(change_terms).await?;
-    }
-    if change.enabled.is_some() && state.contacts.get().unconfirmed_restore.is_some() {
-        // The documents come first, so that no lift passes a hold among them.
+    // In a task, so that a client that disconnects cannot leave the engine and the ledger different.
+    tokio::spawn(change_clearing(state.clone(), change)).await.map_err(ApiError::internal)??;
+    Ok(Json(Clearing::read(&state).await))
+}
+
+async fn change_clearing(state: AppState, change: ClearingChange) -> Result<(), ApiError> {
+    let find_restore = |node: &Node| node.get_restored_at().filter(|_| node.is_restored());
+    let confirmed_restore = state.engine.look_up(find_restore).await.filter(|_| change.enabled.is_some());
+    let config = state.config.clone();
+    let change_settings = move |contacts: &mut Contacts| {
+        contacts.default_set_off = change.default_set_off.unwrap_or_default().apply(contacts.default_set_off);
+        if let Some(value) = change.enabled {
+            contacts.clearing_switch = Some(Override { value, configured: config.clearing });
+        }
+        if let Some(value) = change.hours {
+            contacts.clearing_hours = Some(Override { value, configured: config.clearing_hours });
+        }
+        // No holder has told whether they were used or revoked since.
+        contacts
+            .invitations
+            .retain(|_, issued| issued.accepted_by.is_some() || Some(issued.created_at) > confirmed_restore);
+        contacts.default_set_off.to_settings().iter().try_for_each(Setting::validate).map_err(ApiError::invalid)
+    };
+    state.contacts.update(change_settings).await?;
+    state.apply_schedule().await;
+    if confirmed_restore.is_some() {
         let now = state.engine.read_time();
-        state.engine.update(move |node| node.leave_restored_mode(now)).await;
-        state.contacts.update(|contacts| Ok::<_, ApiError>(contacts.unconfirmed_restore.take())).await?;
+        state.engine.update(move |node| node.confirm_restore(now)).await;
     }
-    // The file is written on this thread, so no other request and no disconnect can come between the two steps.
-    if let Some(hours) = change.hours {
-        Config::save_clearing_hours(&state.data_directory, hours)?;
-        state.clearing.send_modify(|schedule| schedule.hours = hours);
-    }
-    if let Some(is_enabled) = change.enabled {
-        Config::save_clearing(&state.data_directory, is_enabled)?;
-        state.clearing.send_modify(|schedule| schedule.is_enabled = is_enabled);
-    }
-    let clearing = Clearing::new(&state);
-    state.engine.set_clearing(clearing.active).await;
-    Ok(Json(clearing))
+    state.engine.store_decisions().await;
+    Ok(())
 }
 
 /// Switches clearing at the start and the end of the clearing hours. It sleeps while there are none.

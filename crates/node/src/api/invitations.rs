@@ -306,7 +306,9 @@ async fn revoke_invitation(State(state): State<AppState>, Path(id): Path<String>
         }
         None => Err(ApiError::not_found(format!("there is no invitation {id:?}"))),
     };
-    state.contacts.update(revoke).await
+    let status = state.contacts.update(revoke).await?;
+    state.engine.store_decisions().await;
+    Ok(status)
 }
 
 /// Show the name and terms of another firm's invitation

@@ -72,14 +72,14 @@ async fn replace_own_key(
     State(state): State<AppState>,
     Json(ReplaceKeyRequest { replaced_key }): Json<ReplaceKeyRequest>,
 ) -> Result<Json<NewKey>, ApiError> {
-    let contacts = state.contacts.clone();
+    let (contacts, is_restored) = (state.contacts.clone(), state.engine.look_up(Node::is_restored).await);
     let replace_key = move |writer: &mut ContactWriter| {
         let AppState { data_directory, identity, config, .. } = &state;
         if identity.get_signing_key() != replaced_key {
             let message = format!("replaced_key {replaced_key} is not this firm's current key");
             return Err(ApiError::new(StatusCode::CONFLICT, "conflict", message));
         }
-        let result = replace_key_online(data_directory, writer);
+        let result = replace_key_online(data_directory, writer, is_restored);
         // A failed replacement can have changed the files too.
         if result.is_ok()
             || Config::load(data_directory).is_ok_and(|saved| saved.api_token != config.api_token)

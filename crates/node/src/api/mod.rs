@@ -23,6 +23,7 @@ pub mod opening;
 mod outbox;
 mod page;
 mod parameters;
+pub mod recovery;
 mod reports;
 mod reservations;
 mod responses;
@@ -37,7 +38,6 @@ pub mod web;
 mod write_offs;
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
@@ -91,7 +91,7 @@ pub struct AppState {
     /// The current clearing switch and hours.
     clearing: watch::Sender<ClearingSchedule>,
     /// Dials other firms for invitations.
-    endpoint: Arc<Endpoint>,
+    pub(crate) endpoint: Arc<Endpoint>,
     /// Finds the trustlines that requests name.
     pub(crate) links: LinkFinder,
     /// Makes the node stop, and start again with the files of its data directory.
@@ -106,14 +106,13 @@ impl AppState {
         data_directory: &std::path::Path,
         identity: Identity,
         endpoint: Arc<Endpoint>,
-        recovery_end: Option<SystemTime>,
     ) -> Self {
-        let (clearing, schedule) = watch::channel(config.get_clearing_schedule());
+        let (clearing, schedule) = watch::channel(config.get_clearing_schedule(&endpoint.invitations.contacts.get()));
         tokio::spawn(clearing::follow_schedule(engine.clone(), schedule));
         let contacts = endpoint.invitations.contacts.clone();
         let books = Books::new(data_directory, identity.get_public_key(), engine.clone(), contacts);
         let (config, data_directory) = (Arc::new(config), Arc::<std::path::Path>::from(data_directory));
-        let links = LinkFinder { recovery_end };
+        let links = LinkFinder;
         Self {
             clearing,
             service: Service::new(
@@ -163,6 +162,7 @@ const PROTECTED_MODULES: &[BuildRouter] = &[
     metrics::build_router,
     opening::build_router,
     outbox::build_router,
+    recovery::build_router,
     reports::build_router,
     reservations::build_router,
     splits::build_router,

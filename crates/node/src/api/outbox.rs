@@ -21,7 +21,6 @@ use super::{ApiError, AppState, ErrorDetail, Json, Page, PageQuery, Path, Query,
 use crate::calendar::to_timestamp;
 use crate::contacts::Contacts;
 use crate::service::explain_refusal;
-use crate::withdrawals::save_withdrawal;
 
 /// The refusals that one turn of the engine filters.
 const REFUSAL_CHUNK_SIZE: usize = 1024;
@@ -211,7 +210,6 @@ async fn withdraw_document(
     Path((id, position)): Path<(TrustlineId, u64)>,
     Query(query): Query<WithdrawQuery>,
 ) -> Result<StatusCode, ApiError> {
-    let data_directory = state.data_directory.clone();
     let withdraw = move |node: &mut Node| {
         let link = state.links.find_link(node, id)?;
         let pending = node.list_outbox(link).find(|pending| pending.position == position && !pending.can_withdraw);
@@ -228,8 +226,6 @@ async fn withdraw_document(
         }
     };
     let withdrawal = state.engine.update(withdraw).await?;
-    let task = tokio::task::spawn_blocking(move || save_withdrawal(&data_directory, id, position));
-    task.await.map_err(ApiError::internal)?.map_err(ApiError::internal)?;
     if let Some(withdrawal) = withdrawal {
         let add_withdrawal = move |contacts: &mut Contacts| {
             contacts.add_forced_withdrawal(withdrawal);
@@ -237,6 +233,7 @@ async fn withdraw_document(
         };
         state.contacts.update(add_withdrawal).await?;
     }
+    state.engine.store_decisions().await;
     Ok(StatusCode::NO_CONTENT)
 }
 

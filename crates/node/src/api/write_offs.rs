@@ -56,13 +56,14 @@ async fn change_write_off<T: Send + 'static>(
 ) -> Result<T, ApiError> {
     let AppState { engine, contacts, links, .. } = state;
     engine.look_up(move |node| links.find_link(node, id)).await?;
-    // In a task, so that a client that disconnects cannot leave the engine and the file different.
+    // In a task, so that a client that disconnects cannot leave the engine and the ledger different.
     let task = tokio::spawn(async move {
         let result = contacts.update(move |contacts| Ok::<_, ApiError>(change(contacts))).await?;
         let now = engine.read_time();
         engine
             .update(move |node| node.set_trustline_clearing(now, id, !contacts.get().write_offs.contains_key(&id)))
             .await;
+        engine.store_decisions().await;
         Ok(result)
     });
     task.await.map_err(ApiError::internal)?

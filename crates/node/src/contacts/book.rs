@@ -1,14 +1,18 @@
 //! The contacts of a running node, and their only writer.
 
-use std::path::Path;
 use std::sync::Arc;
 
+use sinbrook_protocol::Node;
+use sinbrook_protocol::storage::Record;
+use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Semaphore, watch};
 
 use super::Contacts;
+use crate::calendar::read_wall_clock;
 use crate::config::ConfigError;
+use crate::engine::EngineHandle;
 
-/// Each change rewrites the file, so a longer queue would outlast its clients.
+/// A longer queue would outlast its clients.
 const MAX_WAITING_CHANGES: usize = 1024;
 
 /// The contacts of a running node.
@@ -19,31 +23,32 @@ pub struct ContactBook {
     current: watch::Receiver<Arc<Contacts>>,
 }
 
-/// Exclusive access to `contacts.json`.
+/// Exclusive access to the contacts.
 pub(crate) struct ContactWriter {
-    data_directory: Box<Path>,
+    engine: EngineHandle,
     current: watch::Sender<Arc<Contacts>>,
-    /// A write has failed, so the file may differ from `current`.
-    has_failed: bool,
     is_closed: bool,
 }
 
 impl ContactWriter {
     /// Applies `change` durably, or not at all if it fails. It blocks.
-    pub fn apply_change<T, E: From<ConfigError>>(
-        &mut self,
-        change: impl FnOnce(&mut Contacts) -> Result<T, E>,
-    ) -> Result<T, E> {
+    pub fn apply_change<T, E>(&mut self, change: impl FnOnce(&mut Contacts) -> Result<T, E>) -> Result<T, E> {
         let old_contacts = self.current.borrow().clone();
         let mut contacts = Contacts::clone(&old_contacts);
         let result = change(&mut contacts)?;
-        if self.has_failed || contacts != *old_contacts {
-            self.has_failed = true;
-            contacts.save(&self.data_directory)?;
-            self.has_failed = false;
-            self.current.send_replace(contacts.into());
+        let (changes, stamp) = (contacts.list_changes(&old_contacts), read_wall_clock());
+        if !changes.is_empty() {
+            let records = changes.into_iter().map(move |(key, value)| Record { key, stamp, value });
+            let write_records = |node: &mut Node| records.for_each(|record| node.write_record(record));
+            Handle::current().block_on(self.engine.write(write_records));
+            self.replace_contacts(contacts);
         }
         Ok(result)
+    }
+
+    /// Takes `contacts` that the ledger has already.
+    pub fn replace_contacts(&mut self, contacts: Contacts) {
+        self.current.send_replace(contacts.into());
     }
 
     /// Refuses all later changes, because the node is about to stop.
@@ -53,17 +58,11 @@ impl ContactWriter {
 }
 
 impl ContactBook {
-    /// Reads the contacts in `data_directory`.
-    pub fn open(data_directory: &Path) -> Result<Arc<Self>, ConfigError> {
-        let (sender, current) = watch::channel(Contacts::load(data_directory)?.into());
-        let writer = ContactWriter {
-            data_directory: data_directory.into(),
-            current: sender,
-            has_failed: false,
-            is_closed: false,
-        };
-        let waiting_changes = Semaphore::new(MAX_WAITING_CHANGES);
-        Ok(Arc::new(Self { writer: Arc::new(Mutex::new(writer)), waiting_changes, current }))
+    /// Takes the stored `contacts`, whose changes `engine` writes.
+    pub fn new(contacts: Contacts, engine: EngineHandle) -> Arc<Self> {
+        let (sender, current) = watch::channel(contacts.into());
+        let writer = Arc::new(Mutex::new(ContactWriter { engine, current: sender, is_closed: false }));
+        Arc::new(Self { writer, waiting_changes: Semaphore::new(MAX_WAITING_CHANGES), current })
     }
 
     /// Returns the durable contacts.
@@ -91,7 +90,7 @@ impl ContactBook {
         task: impl FnOnce(&mut ContactWriter) -> Result<T, E> + Send + 'static,
     ) -> Result<T, E> {
         let permit = self.waiting_changes.try_acquire();
-        let _permit = permit.map_err(|_| ConfigError::Unavailable("too many changes of contacts.json are waiting"))?;
+        let _permit = permit.map_err(|_| ConfigError::Unavailable("too many changes of the settings are waiting"))?;
         let mut writer = self.writer.clone().lock_owned().await;
         if writer.is_closed {
             return Err(ConfigError::Unavailable("the node is restarting").into());

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::ledger::KeyPolicy;
 use sinbrook_protocol::node::TrustlineView;
-use sinbrook_protocol::{Node, PublicKey, Time, TrustlineId};
+use sinbrook_protocol::{PublicKey, TrustlineId};
 
 use super::Contacts;
 
@@ -44,11 +44,6 @@ impl PeerKeys {
 }
 
 impl Contacts {
-    /// Passes the decisions to `node`, which has just started.
-    pub(crate) fn apply_key_policies(&self, node: &mut Node, now: Time) {
-        self.peer_keys.iter().for_each(|(&id, keys)| node.set_key_policy(now, id, keys.get_policy()));
-    }
-
     /// Returns whether the firm with `own_key` has blocked `signing_key`, or has approved another key in its place.
     pub(crate) fn is_key_refused(&self, own_key: PublicKey, signing_key: PublicKey) -> bool {
         let as_first_key = self.peer_keys.get(&TrustlineId::from_keys(own_key, signing_key));

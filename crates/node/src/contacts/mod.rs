@@ -1,18 +1,13 @@
-//! What a firm keeps about its peers outside the shared logs: account codes, invitations and write-offs, in
-//! `contacts.json`.
-//!
-//! No peer can give this data back, so it is apart from the ledger, which may be lost or replaced by an older copy.
+//! What a firm keeps outside the shared logs: account codes, invitations, write-offs, blocks and other settings.
 
 mod book;
 mod invitation;
 mod keys;
-mod merge;
-mod offers;
 mod records;
+mod rows;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::Path;
-use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use sinbrook_books::import::ConfirmedLayouts;
@@ -20,6 +15,7 @@ use sinbrook_books::report::attention::ForcedWithdrawal;
 use sinbrook_books::report::exports::SetOffExport;
 use sinbrook_books::table::is_equal_ignoring_case;
 use sinbrook_protocol::ledger::SetOffTerms;
+use sinbrook_protocol::storage::{Record, Write, WriteBatch};
 use sinbrook_protocol::{Node, PublicKey, Time, TrustlineId};
 
 pub use self::book::ContactBook;
@@ -27,80 +23,62 @@ pub(crate) use self::book::ContactWriter;
 pub(crate) use self::invitation::get_invitation_id;
 pub use self::invitation::{Extension, Invitation};
 pub use self::keys::{Block, PeerKeys};
-pub(crate) use self::offers::OPEN_OFFERS_FILE_NAME;
 pub use self::records::{Acceptance, IssuedInvitation, OmittedLimits};
 use crate::calendar::read_wall_clock;
-use crate::config::ConfigError;
-use crate::files::{attach_path, write_private_file};
+use crate::clearing::{ClearingHours, Override};
+use crate::store::{Reader, Store, StoreError};
 
-/// The name of the file in a data directory. It is absent until there is something to keep.
-pub const CONTACTS_FILE_NAME: &str = "contacts.json";
 /// The attention list looks up each of them in the ledger.
 const MAX_FORCED_WITHDRAWALS: usize = 1000;
 
 const MAX_LABEL_BYTES: usize = 200;
 
-/// The content of `contacts.json`.
+/// The settings of a firm. Its JSON is also that of `contacts.json` of the releases up to 0.4.0.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(default)]
 pub struct Contacts {
     /// Each peer's code in the firm's accounting system. Codes are unique, ignoring letter case.
     pub account_codes: BTreeMap<TrustlineId, String>,
-    /// The trustlines whose code was removed, and that have none since. A restore does not give them one.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub removed_account_codes: BTreeSet<TrustlineId>,
     /// The layouts of CSV files that the owner has confirmed.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub confirmed_layouts: ConfirmedLayouts,
     /// The route by which customers' debts fall, once the owner has chosen one.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source: Option<sinbrook_protocol::ledger::Source>,
     /// With the source `bank`, the first day whose rows count.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bank_from: Option<jiff::civil::Date>,
     /// With the source `bank`, the latest day that an import has posted.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bank_posted_through: Option<jiff::civil::Date>,
     /// The exports of set-offs for the accounting system, by number.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub set_off_exports: BTreeMap<u32, SetOffExport>,
     /// What releases up to 0.4.0 recorded about their exports. The next export converts it.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub export_times: BTreeMap<String, serde_json::Value>,
     /// The rest of that record.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub export_closings: BTreeMap<String, serde_json::Value>,
     /// The invitations that this firm made, by id.
     pub invitations: BTreeMap<String, IssuedInvitation>,
     /// The invitations that this firm accepted, and whose inviter's answer has yet to arrive, by the inviter's key.
     pub acceptances: BTreeMap<PublicKey, Acceptance>,
     /// The expiry of each invitation with which this firm has opened a trustline as the invited firm, by id.
-    #[serde(default)]
     pub used_invitations: BTreeMap<String, Time>,
     /// The expiry of each waiting acceptance whose inviter had revoked the invitation, by id.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub refused_invitations: BTreeMap<String, Time>,
     /// The `peer_address` and the expiry of each revoked invitation whose acceptance may wait there, by id.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub revoked_offers: BTreeMap<String, (String, Time)>,
     /// For a trustline that this firm closed or changed, the latest `created_at` of the invitations that are older than
     /// that change. The peer cannot undo the change with any of them.
-    #[serde(default)]
     pub superseded_invitations: BTreeMap<TrustlineId, Time>,
     /// The set-off terms with which this firm opens a new trustline.
-    #[serde(default)]
     pub default_set_off: SetOffTerms,
-    /// Set from a restore until the owner confirms it: the outbox position that follows the backup's documents.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub unconfirmed_restore: Option<u64>,
+    /// What `PUT /v1/clearing` has put in place of `clearing` in `config.toml`.
+    pub clearing_switch: Option<Override<bool>>,
+    /// The same for `clearing_hours`.
+    pub clearing_hours: Option<Override<Option<ClearingHours>>>,
+    /// The directory comes from a release without a recovery phrase, and its owner has not asked for that since.
+    pub needs_phrase: bool,
     /// The trustlines whose peer is gone for good.
-    #[serde(default)]
     pub write_offs: BTreeMap<TrustlineId, WriteOff>,
     /// The latest documents that were withdrawn by force, oldest first.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub forced_withdrawals: Vec<ForcedWithdrawal>,
     /// The keys of peers that this firm has approved or blocked.
-    #[serde(default)]
     pub peer_keys: BTreeMap<TrustlineId, PeerKeys>,
 }
 
@@ -123,30 +101,25 @@ impl Contacts {
         }
     }
 
-    /// Reads the contacts in `data_directory`.
-    pub fn load(data_directory: &Path) -> Result<Self, ConfigError> {
-        let path = data_directory.join(CONTACTS_FILE_NAME);
-        match fs::read(&path) {
-            Ok(bytes) => serde_json::from_slice(&bytes)
-                .map_err(|error| ConfigError::Invalid { path, message: error.to_string() }),
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
-            Err(cause) => Err(attach_path(&path)(cause).into()),
+    /// Reads the contacts of the ledger in `data_directory`.
+    pub fn load(data_directory: &Path) -> Result<Self, StoreError> {
+        Self::read(&Reader::open(data_directory)?)
+    }
+
+    /// Stores the contacts in the ledger of `store`, whose node is stopped.
+    pub fn save(&self, store: &mut Store) -> Result<(), StoreError> {
+        let (changes, stamp) = (self.list_changes(&Self::read(&store.open_reader()?)?), read_wall_clock());
+        let writes = changes.into_iter().map(|(key, value)| Write::Record(Record { key, stamp, value }.into()));
+        store.commit(WriteBatch { writes: writes.collect() })
+    }
+
+    /// Passes the write-offs and the decisions about keys to `node`.
+    pub(crate) fn apply_restrictions(&self, node: &mut Node, now: Time) {
+        let known_ids = Vec::from_iter(node.iter_links().map(|link| node.get_trustline(link).id));
+        for &id in known_ids.iter().chain(self.write_offs.keys()) {
+            node.set_trustline_clearing(now, id, !self.write_offs.contains_key(&id));
         }
-    }
-
-    /// Replaces the contacts in `data_directory` atomically and durably.
-    pub(crate) fn save(&self, data_directory: &Path) -> Result<(), ConfigError> {
-        Ok(write_private_file(data_directory, CONTACTS_FILE_NAME, &self.to_json())?)
-    }
-
-    /// Returns the text of `contacts.json`.
-    pub fn to_json(&self) -> String {
-        serde_json::to_string_pretty(self).expect("every map key is a string")
-    }
-
-    /// Takes the trustlines that are written off out of the clearing of `node`, which has just started.
-    pub(crate) fn exclude_write_offs(&self, node: &mut Node, now: Time) {
-        self.write_offs.keys().for_each(|&id| node.set_trustline_clearing(now, id, false));
+        self.peer_keys.iter().for_each(|(&id, keys)| node.set_key_policy(now, id, keys.get_policy()));
     }
 
     /// Removes the invitations that nobody has used, and the acceptances that wait for their inviter.
@@ -232,12 +205,10 @@ impl Contacts {
     /// Gives `account_code` to `trustline`, or removes its code.
     pub fn set_account_code(&mut self, trustline: TrustlineId, account_code: Option<String>) -> Result<(), String> {
         account_code.iter().try_for_each(|code| self.check_account_code(code, Some(trustline)))?;
-        if let Some(code) = account_code {
-            self.removed_account_codes.remove(&trustline);
-            self.account_codes.insert(trustline, code);
-        } else if self.account_codes.remove(&trustline).is_some() {
-            self.removed_account_codes.insert(trustline);
-        }
+        match account_code {
+            Some(code) => self.account_codes.insert(trustline, code),
+            None => self.account_codes.remove(&trustline),
+        };
         Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use mio::Waker;
 use sinbrook_protocol::ledger::{Document, KeyPolicy, Submission};
@@ -11,7 +11,11 @@ use sinbrook_protocol::{LinkId, Node, PublicKey, Time, TrustlineId};
 use tokio::sync::{oneshot, watch};
 
 use super::{Clock, Command, CommitSignals, Engine, ThreadPriority, Timing};
+use crate::contacts::ContactBook;
 use crate::transport::{Call, Connection, DialTarget, ForwardError};
+
+/// How long the answer to a decision waits for a holder that is connected but silent.
+const DECISION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The core's answer to one document.
 pub type SubmitResult = Result<DocumentState, SubmitError>;
@@ -47,6 +51,32 @@ impl EngineHandle {
             result
         })
         .await
+    }
+
+    /// Runs `change`, which adds no trustline, and returns once it is durable.
+    pub(crate) async fn write(&self, change: impl FnOnce(&mut Node) + Send + 'static) {
+        self.call_before_barrier(false, |engine| change(&mut engine.node)).await;
+    }
+
+    /// Returns once the connected holders have the durable settings and outbox, or after [`DECISION_TIMEOUT`].
+    pub(crate) async fn store_decisions(&self) {
+        self.upload_record(false, DECISION_TIMEOUT).await;
+    }
+
+    /// Returns once they have those, and with `includes_logs` the entries, or after `timeout`.
+    pub(crate) async fn upload_record(&self, includes_logs: bool, timeout: Duration) {
+        let (sender, barrier) = oneshot::channel();
+        self.send_command(move |engine| {
+            let request = engine.requests.add_barrier(sender);
+            engine.node.submit_upload_barrier(request, includes_logs, engine.clock.read_time() + timeout);
+        });
+        wait_for_reply(barrier).await;
+    }
+
+    /// Puts the write-offs and the decisions about keys in `contacts` into effect.
+    pub(crate) async fn apply_restrictions(&self, contacts: Arc<ContactBook>) {
+        self.call_engine(move |engine| contacts.get().apply_restrictions(&mut engine.node, engine.clock.read_time()))
+            .await;
     }
 
     /// Returns once a [`Reader`](crate::store::Reader) sees everything that the node shows now.

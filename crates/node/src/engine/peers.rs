@@ -27,6 +27,14 @@ impl Engine {
         }
     }
 
+    /// Passes the changed addresses and outages to the next transaction.
+    pub(super) fn store_peer_changes(&mut self) {
+        for record in self.peers.take_changes() {
+            self.node.write_deferred_record(record);
+            self.has_late_input = true;
+        }
+    }
+
     /// Enters new trustlines and new addresses into the peer table, and dials them.
     pub(super) fn register_links(&mut self) {
         for link in self.node.iter_links() {
@@ -208,7 +216,7 @@ impl Engine {
             Control::Call(call) => self.handle_call(link, call),
             Control::Credential(credential) => {
                 self.count_announcement(link)?;
-                self.handle_credential(link, credential);
+                self.node.handle_credential(link, credential);
             }
             Control::RelayShutdown => {
                 self.count_announcement(link)?;

@@ -64,7 +64,7 @@ pub enum InvitationError {
     /// Neither firm can dial the other.
     #[error("{0}")]
     Unreachable(String),
-    /// `contacts.json` cannot be written.
+    /// The settings cannot be changed now.
     #[error(transparent)]
     Contacts(#[from] ConfigError),
 }

@@ -68,6 +68,8 @@ pub enum AdmissionRequest {
         /// The call.
         call_id: u64,
     },
+    /// The dialing process has the key of one of the listener's partners, and asks for that firm's locator.
+    Locator,
 }
 
 /// The listener's answer to an [`AdmissionRequest`]. An error is the cause of a refusal.
@@ -188,6 +190,10 @@ impl Endpoint {
                 AdmissionRequest::Acceptance { proof } => {
                     return self.answer_acceptance(&mut stream, peer, proof).await;
                 }
+                AdmissionRequest::Locator => {
+                    let locator = self.engine.look_up(move |node| node.find_held_locator(peer.signing_key)).await;
+                    return write_message(&mut stream, &locator).await;
+                }
                 AdmissionRequest::Offer { .. } => return self.answer_offer(&mut stream, peer).await,
                 // A relay's partner does not relay in turn, so that a chain of sessions cannot bypass its admission.
                 AdmissionRequest::Forward { .. } if path.get_relay_address().is_some() => return Ok(()),
@@ -285,9 +291,13 @@ pub(super) async fn write_message(stream: &mut Stream, message: &impl Serialize)
 }
 
 pub(super) async fn read_message<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
+    read_bounded_message(stream, MAX_HANDSHAKE_MESSAGE_BYTES).await
+}
+
+pub(super) async fn read_bounded_message<T: DeserializeOwned>(stream: &mut Stream, max_bytes: usize) -> io::Result<T> {
     let mut prefix = [0; LENGTH_BYTES];
     stream.read_exact(&mut prefix).await?;
-    let mut body = vec![0; decode_length(prefix, MAX_HANDSHAKE_MESSAGE_BYTES)?];
+    let mut body = vec![0; decode_length(prefix, max_bytes)?];
     stream.read_exact(&mut body).await?;
     wire::decode(&body).map_err(io::Error::other)
 }

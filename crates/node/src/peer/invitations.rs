@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use sinbrook_protocol::node::KeyStatus;
-use sinbrook_protocol::{Digest, TrustlineId};
+use sinbrook_protocol::{Digest, Node, TrustlineId};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,7 +22,7 @@ use super::handshake::{AdmissionResult, HANDSHAKE_TIMEOUT, KEY_REFUSAL, Stream, 
 use super::keys::Peer;
 use super::{AdmissionRequest, Endpoint};
 use crate::calendar::read_wall_clock;
-use crate::contacts::{Acceptance, Invitation};
+use crate::contacts::{Acceptance, Invitation, get_invitation_id};
 use crate::descriptors::get_file_limit;
 use crate::invitation::{InvitationError, REVOKED_REFUSAL};
 use crate::transport::DisconnectionCause;
@@ -59,7 +59,8 @@ struct AcceptanceFailure {
 
 impl Endpoint {
     /// Finishes interrupted invitations, and offers the open ones again.
-    pub async fn resume_invitations(self: Arc<Self>, withdrawn_trustlines: BTreeSet<TrustlineId>) {
+    pub async fn resume_invitations(self: Arc<Self>) {
+        let withdrawn_trustlines = self.engine.look_up(Node::list_withdrawing_trustlines).await;
         self.invitations.reopen_accepted(&withdrawn_trustlines).await;
         let contacts = self.invitations.contacts.get();
         contacts.invitations.values().for_each(|issued| self.start_offers(&issued.invitation));
@@ -245,6 +246,17 @@ impl Endpoint {
     pub(super) async fn answer_acceptance(&self, stream: &mut Stream, peer: Peer, proof: Digest) -> io::Result<()> {
         if peer.status != KeyStatus::Accepted {
             return write_message(stream, &AdmissionResult::Err(KEY_REFUSAL.into())).await;
+        }
+        // The disk may have lost the invitation, or its use. The invited firm tries again.
+        let created_at =
+            self.invitations.contacts.get().invitations.get(&get_invitation_id(proof)).map(|issued| issued.created_at);
+        let is_doubtful = move |node: &Node| {
+            (node.is_restored() && created_at < node.get_restored_at()).then(|| node.get_recovery_status().is_waiting)
+        };
+        match self.engine.look_up(is_doubtful).await {
+            Some(true) => return Err(io::Error::other("this node has yet to hear the holders of its recovery record")),
+            Some(false) => return write_message(stream, &AdmissionResult::Err(REVOKED_REFUSAL.into())).await,
+            None => {}
         }
         // In a task of its own, a handshake timeout cannot stop it between its two writes.
         let invitations = self.invitations.clone();

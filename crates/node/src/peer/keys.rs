@@ -19,7 +19,7 @@ const REVOCATION_NOTE: &str = "the key has signed its own replacement";
 /// Names the firm behind a signing key.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Introduction {
-    first_key: PublicKey,
+    pub first_key: PublicKey,
     /// Each replaced key that the sender has, with its signature of the first and the current key.
     revocations: Vec<(PublicKey, Signature)>,
 }
@@ -46,6 +46,16 @@ impl Introduction {
         Self { first_key: identity.get_public_key(), revocations: revocations.collect() }
     }
 
+    /// Returns the key that the other end of `stream` has proved, and the firm that it claims to be.
+    pub async fn exchange(&self, stream: &mut Stream) -> io::Result<(PublicKey, Self)> {
+        let signing_key = tls::get_peer_key(stream.get_ref().1).map_err(io::Error::other)?;
+        if stream.get_ref().1.alpn_protocol() != Some(tls::INTRODUCTION_PROTOCOL) {
+            return Ok((signing_key, Self { first_key: signing_key, revocations: Vec::new() }));
+        }
+        write_message(stream, self).await?;
+        Ok((signing_key, read_message(stream).await?))
+    }
+
     /// Returns whether `replaced_key` has signed its replacement by `signing_key`.
     fn has_revocation(&self, replaced_key: PublicKey, signing_key: PublicKey) -> bool {
         let message = build_revocation_message(self.first_key, signing_key);
@@ -62,7 +72,7 @@ impl Endpoint {
         change: impl FnOnce(&mut PeerKeys) -> T + Send + 'static,
     ) -> Result<T, ConfigError> {
         let (contacts, engine) = (self.invitations.contacts.clone(), self.engine.clone());
-        // In a task, so that a cancelled caller cannot leave the engine and the file different.
+        // In a task, so that a cancelled caller cannot leave the engine and the ledger different.
         let task = tokio::spawn(async move {
             let result = contacts
                 .update(move |contacts: &mut Contacts| Ok(change(contacts.peer_keys.entry(id).or_default())))
@@ -72,6 +82,7 @@ impl Endpoint {
                     contacts.get().peer_keys.get(&id).map(PeerKeys::get_policy).unwrap_or_default()
                 })
                 .await;
+            engine.store_decisions().await;
             result
         });
         task.await.expect("no change panics")
@@ -82,12 +93,7 @@ impl Endpoint {
     /// A key that has signed its own replacement is blocked: either its owner no longer trusts it, or a thief has it.
     /// A firm without a trustline is accepted on that signature, since its first key would be accepted too.
     pub(super) async fn identify_peer(&self, stream: &mut Stream) -> io::Result<Peer> {
-        let signing_key = tls::get_peer_key(stream.get_ref().1).map_err(io::Error::other)?;
-        let mut introduction = Introduction { first_key: signing_key, revocations: Vec::new() };
-        if stream.get_ref().1.alpn_protocol() == Some(tls::INTRODUCTION_PROTOCOL) {
-            write_message(stream, &self.introduction).await?;
-            introduction = read_message(stream).await?;
-        }
+        let (signing_key, introduction) = self.introduction.exchange(stream).await?;
         let first_key = introduction.first_key;
         let status = match self.engine.look_up(move |node| node.get_key_status(first_key, signing_key)).await {
             KeyStatus::UnknownFirm if introduction.has_revocation(first_key, signing_key) => KeyStatus::Accepted,
@@ -115,7 +121,10 @@ impl Endpoint {
         let id = TrustlineId::from_keys(self.invitations.own_key, first_key);
         let blocked_key =
             self.invitations.contacts.get().peer_keys.get(&id).and_then(|keys| keys.get_policy().blocked_key);
-        if blocked_key != Some(revoked_key) {
+        // A change would prevail over an approval that the recovery record is about to return.
+        let is_recovering =
+            self.engine.look_up(|node| node.is_restored() && node.get_recovery_status().is_waiting).await;
+        if blocked_key != Some(revoked_key) && !is_recovering {
             self.change_peer_keys(id, move |keys| keys.block_key(revoked_key, Some(REVOCATION_NOTE.into()))).await?;
             tracing::warn!(trustline = %id, "the peer's key is blocked: {REVOCATION_NOTE}");
         }

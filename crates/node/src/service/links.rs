@@ -1,33 +1,25 @@
 //! From the trustline that a request names to its link.
 
-use std::time::SystemTime;
-
 use sinbrook_protocol::{LinkId, Node, TrustlineId};
 
 use super::{ErrorCode, ServiceError};
+use crate::recovery::may_lack_trustlines;
 
 /// Finds links, and tells a wrong id from one that a recovering node does not know yet.
 #[derive(Clone, Copy)]
-pub(crate) struct LinkFinder {
-    /// See [`crate::recovery`].
-    pub recovery_end: Option<SystemTime>,
-}
+pub(crate) struct LinkFinder;
 
 impl LinkFinder {
-    /// Returns whether a peer may still dial with a trustline that this node has lost.
-    pub fn is_recovering(self) -> bool {
-        self.recovery_end.is_some_and(|end| SystemTime::now() < end)
-    }
-
     /// Returns the link of the trustline that a URL names.
     pub fn find_link(self, node: &Node, id: TrustlineId) -> Result<LinkId, ServiceError> {
-        node.find_link(id).ok_or_else(|| describe_unknown(id, self.is_recovering(), ErrorCode::NotFound))
+        node.find_link(id).ok_or_else(|| describe_unknown(id, may_lack_trustlines(node), ErrorCode::NotFound))
     }
 
     /// Returns the link of the trustline that a request body names. A recovered node never refuses an unknown one for
     /// good, because its peer may be away for any time, and have the document.
     pub fn find_body_link(self, node: &Node, id: TrustlineId) -> Result<LinkId, ServiceError> {
-        node.find_link(id).ok_or_else(|| describe_unknown(id, self.recovery_end.is_some(), ErrorCode::UnknownTrustline))
+        node.find_link(id)
+            .ok_or_else(|| describe_unknown(id, node.get_restored_at().is_some(), ErrorCode::UnknownTrustline))
     }
 
     /// Returns the link of the trustline that a URL names, unless its log may still be that of an old disk.

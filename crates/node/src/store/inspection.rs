@@ -8,6 +8,7 @@ use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord};
 use sinbrook_protocol::{LinkId, PublicKey, TrustlineId};
 
 use super::StoreError;
+use super::legacy::has_legacy_data;
 use super::reader::open_read_only;
 use super::schema::{decode_record, get_entry_key, read_format};
 use super::transaction::recover_database;
@@ -35,16 +36,14 @@ pub(crate) fn is_ledger_owner(data_directory: &Path, first_key: PublicKey) -> Re
     Ok(None)
 }
 
-/// Returns the position that follows the outbox of the ledger in `data_directory`, or 0 if there is no ledger.
-pub(crate) fn find_outbox_end(data_directory: &Path) -> Result<u64, StoreError> {
-    match open_read_only(data_directory) {
-        Ok((connection, _)) => {
-            let read_end = |row: &Row<'_>| row.get::<_, i64>(0);
-            Ok(connection.query_row("SELECT ifnull(max(position) + 1, 0) FROM outbox", [], read_end)? as u64)
-        }
-        Err(StoreError::Missing(_) | StoreError::NotLedger(_)) => Ok(0),
-        Err(error) => Err(error),
-    }
+/// Returns whether a node has run in `data_directory`, so that its ledger or its peers belong to one first key.
+pub(crate) fn has_node_data(data_directory: &Path) -> bool {
+    has_legacy_data(data_directory) || has_ledger(data_directory)
+}
+
+/// Returns whether `data_directory` has a ledger with tables, or a damaged one.
+pub(crate) fn has_ledger(data_directory: &Path) -> bool {
+    !matches!(open_read_only(data_directory), Err(StoreError::Missing(_)))
 }
 
 /// Checks the copy of a backup at `path`, of the firm with `first_key`: each log must lead to its stored hashes, balance
@@ -55,7 +54,7 @@ pub(crate) fn verify_logs(path: &Path, first_key: PublicKey) -> Result<(), Store
     if format_version == 1 {
         return Ok(());
     }
-    recover_database(&connection, format_version, &[])?;
+    recover_database(&connection, format_version, &[], None)?;
     let mut trustlines = connection.prepare("SELECT * FROM trustlines")?;
     let mut entries = connection.prepare("SELECT record FROM entries WHERE key BETWEEN ? AND ? ORDER BY key")?;
     let read_record =

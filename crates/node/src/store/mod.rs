@@ -2,6 +2,8 @@
 //! of [`Reader`]s.
 
 mod inspection;
+mod legacy;
+mod locator;
 mod log;
 mod migration;
 mod paths;
@@ -15,14 +17,16 @@ mod writer;
 
 use std::path::PathBuf;
 
-pub(crate) use inspection::{find_outbox_end, is_ledger_owner, verify_logs};
+pub(crate) use inspection::{has_ledger, has_node_data, is_ledger_owner, verify_logs};
+pub(crate) use legacy::import_backup;
+pub(crate) use locator::list_seed_writes;
 pub use migration::check_conversion;
 pub(crate) use paths::get_wal_path;
 pub use reader::{Reader, copy_ledger};
+pub(crate) use schema::check_ledger;
 pub use schema::{FORMAT_VERSION, LEDGER_FILE_NAME};
-pub(crate) use schema::{check_ledger, read_outbox_end};
 pub use writer::Store;
-pub(crate) use writer::lock_directory;
+pub(crate) use writer::{create_new_ledger, lock_directory};
 
 /// Why the ledger cannot be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -40,7 +44,7 @@ pub enum StoreError {
     #[error("a node or a command is already running in {0}")]
     InUse(PathBuf),
     /// There is no ledger to read.
-    #[error("{0} does not exist; a node creates it at its first start")]
+    #[error("{0} is missing or empty; a node creates the ledger at its first start")]
     Missing(PathBuf),
     /// The link to the database has no target, as when its disk is not mounted.
     #[error("{0} is a symbolic link whose target does not exist; mount its disk, or delete the link")]

@@ -10,18 +10,23 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, OpenFlags, Params, Row, params};
 use serde::de::DeserializeOwned;
-use sinbrook_protocol::LinkId;
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::{DocumentKey, DocumentKind, DocumentRecord, Position, Queue, Row as ItemRow, Side};
 use sinbrook_protocol::lift::LiftRecord;
 use sinbrook_protocol::lift::Split;
-use sinbrook_protocol::storage::{Archive, Refusal, StoredEntry, StoredState, TrustlineRecord};
+use sinbrook_protocol::recovery::RESTORE_KEY;
+use sinbrook_protocol::storage::{
+    Archive, Record, Refusal, RestoredMode, StoredEntry, StoredState, TrustlineRecord, format_setting_key,
+    get_prefix_end,
+};
+use sinbrook_protocol::{LinkId, Time};
 use sinbrook_sqlite::row_store;
 
 use super::StoreError;
 use super::log::{Overlay, Salt, open_log, read_log, sync_log};
 use super::schema::{
-    self, FORMAT_VERSION, LEDGER_FILE_NAME, MAX_SEQUENCE, decode_record, get_entry_key, get_namespace,
+    self, FORMAT_VERSION, LEDGER_FILE_NAME, MAX_SEQUENCE, RESTORED_MODE_KEY, decode_record, get_entry_key,
+    get_namespace,
 };
 use super::transaction::recover_database;
 use super::wal::Wal;
@@ -127,8 +132,39 @@ impl Reader {
                 trustlines: self.query_trustlines(overlay)?,
                 outbox: self.query_rows("SELECT * FROM outbox ORDER BY link, position", [], decode_queued)?,
                 lifts: self.query_lifts(overlay)?,
-                ..StoredState::default()
+                restored_mode: self.query_restored_mode()?,
             })
+        })
+    }
+
+    /// Returns the key and the value of each setting of `section`, in the order of their keys.
+    pub fn read_settings(&self, section: &str) -> Result<Vec<(String, Vec<u8>)>, StoreError> {
+        let prefix = format_setting_key(section, "");
+        let split_record = |record: Record| Some((record.key[prefix.len()..].into(), record.value?));
+        Ok(self.read_prefix(&prefix)?.into_iter().filter_map(split_record).collect())
+    }
+
+    /// Returns whether the node is in restored mode, or enters it at its next start.
+    pub fn is_restored(&self) -> Result<bool, StoreError> {
+        Ok(self.query_restored_mode()?.outbox_end.is_some() || !self.read_prefix(RESTORE_KEY)?.is_empty())
+    }
+
+    fn query_restored_mode(&self) -> Result<RestoredMode, StoreError> {
+        Ok(self
+            .query_records("SELECT value FROM records WHERE key = ?", [RESTORED_MODE_KEY])?
+            .pop()
+            .unwrap_or_default())
+    }
+
+    /// Returns the records whose key starts with `prefix`.
+    pub fn read_prefix(&self, prefix: &str) -> Result<Vec<Record>, StoreError> {
+        self.read_durable(|_| self.query_record_range(prefix, &get_prefix_end(prefix), usize::MAX))
+    }
+
+    fn query_record_range(&self, start: &str, end: &str, limit: usize) -> Result<Vec<Record>, StoreError> {
+        let sql = "SELECT * FROM records WHERE key >= ? AND key < ? ORDER BY key LIMIT ?";
+        self.query_rows(sql, params![start, end, i64::try_from(limit).unwrap_or(-1)], |row| {
+            Ok(Record { key: row.get(0)?, stamp: Time(row.get(1)?), value: row.get(2)? })
         })
     }
 
@@ -275,6 +311,10 @@ impl Archive for Reader {
             .unwrap_or_else(|error| stop_process(&error.into()))
     }
 
+    fn read_records(&self, start: &str, end: &str, limit: usize) -> Vec<Record> {
+        self.query_record_range(start, end, limit).unwrap_or_else(|error| stop_process(&error))
+    }
+
     fn read_entries(&self, link: LinkId, first_sequence: u64, limit: usize) -> Vec<StoredEntry> {
         let read_range = |overlay: &Overlay| self.query_entries(overlay, link, first_sequence..=MAX_SEQUENCE, limit);
         self.read_visible(read_range).unwrap_or_else(|error| stop_process(&error))
@@ -288,7 +328,7 @@ pub fn copy_ledger(data_directory: &Path, path: &Path) -> Result<(), StoreError>
     let log_bytes = read_log(data_directory)?;
     connection.execute("VACUUM INTO CAST(? AS TEXT)", [path.as_os_str().as_encoded_bytes()])?;
     let copy = Connection::open(path)?;
-    recover_database(&copy, schema::read_format(&copy, path)?, &log_bytes)?;
+    recover_database(&copy, schema::read_format(&copy, path)?, &log_bytes, Some(data_directory))?;
     // The copy must have no commit that the original can still lose.
     Wal::open(data_directory)?.iter().try_for_each(Wal::sync)?;
     Ok(sync_log(data_directory)?)
@@ -304,6 +344,9 @@ pub(super) fn open_read_only(data_directory: &Path) -> Result<(Connection, i32),
     let connection = Connection::open_with_flags(&path, flags)?;
     connection.execute_batch("PRAGMA cache_size = -128")?;
     schema::disable_replanning(&connection)?;
+    if schema::is_empty(&connection)? {
+        return Err(StoreError::Missing(path));
+    }
     let format_version = schema::read_format(&connection, &path)?;
     Ok((connection, format_version))
 }

@@ -6,6 +6,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, Row};
 use serde::de::DeserializeOwned;
 use sinbrook_protocol::ledger::{Document, DocumentKind, Side};
+use sinbrook_protocol::recovery::RESTORE_KEY;
 use sinbrook_protocol::{LinkId, wire};
 use sinbrook_sqlite::row_store::TABLE as ROW_TABLE;
 
@@ -16,10 +17,13 @@ use super::log::Salt;
 pub const LEDGER_FILE_NAME: &str = "ledger.sqlite";
 
 /// The format that this release writes. It covers the tables, the lift log and the encoding of their records.
-pub const FORMAT_VERSION: i32 = 5;
+pub const FORMAT_VERSION: i32 = 6;
 
 /// "Sinb", which marks the file as a ledger.
 const APPLICATION_ID: i32 = 0x5369_6e62;
+
+/// Small pages make a commit of three or four pages cover one or two filesystem blocks.
+pub(super) const PAGE_BYTES: u32 = 1024;
 
 /// The low bits of an entry key, which hold the sequence number. The others hold the link.
 pub(crate) const SEQUENCE_BITS: u32 = 40;
@@ -49,6 +53,13 @@ pub(super) const FORMAT_4_TABLES: &str = "
     ALTER TABLE refusals ADD COLUMN identity BLOB;
     CREATE INDEX open_refusals ON refusals (identity) WHERE identity IS NOT NULL;";
 
+/// What format 6 has added: each [`Record`](sinbrook_protocol::storage::Record).
+pub(super) const RECORD_TABLE: &str = "
+    CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, stamp INTEGER NOT NULL, value BLOB);";
+
+/// The record with the last [`Write::RestoredMode`](sinbrook_protocol::storage::Write::RestoredMode).
+pub(super) const RESTORED_MODE_KEY: &str = "local/restored-mode";
+
 /// Makes the query plans of `connection` independent of the parameters, which no index of the ledger depends on. SQLite
 /// otherwise compiles a cached statement again whenever it has a bound limit, or compares a key with a bound 0 or 1.
 pub(super) fn disable_replanning(connection: &Connection) -> rusqlite::Result<()> {
@@ -60,11 +71,24 @@ pub(super) fn is_empty(connection: &Connection) -> rusqlite::Result<bool> {
     connection.query_row("SELECT count(*) = 0 FROM sqlite_schema", [], |row| row.get(0))
 }
 
-/// Creates the tables in one transaction.
-pub(super) fn create_tables(connection: &Connection) -> rusqlite::Result<()> {
+/// Marks an empty database as that of a new firm. Any other empty one is taken for a lost ledger.
+pub(super) fn mark_as_new(connection: &Connection) -> rusqlite::Result<()> {
     connection.execute_batch(&format!(
-        "BEGIN; {TABLES} {ROW_TABLE} {FORMAT_4_TABLES}
-         PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
+        "PRAGMA synchronous = OFF; PRAGMA page_size = {PAGE_BYTES}; PRAGMA application_id = {APPLICATION_ID}"
+    ))
+}
+
+/// Returns whether the empty database has the mark of [`mark_as_new`].
+pub(super) fn is_marked_as_new(connection: &Connection) -> rusqlite::Result<bool> {
+    connection.pragma_query_value(None, "application_id", |row| row.get(0)).map(|id: i32| id == APPLICATION_ID)
+}
+
+/// Creates the tables within the caller's transaction. A node whose ledger `is_lost` starts in restored mode.
+pub(super) fn create_tables(connection: &Connection, is_lost: bool) -> rusqlite::Result<()> {
+    connection.execute_batch(&format!(
+        "{TABLES} {ROW_TABLE} {FORMAT_4_TABLES} {RECORD_TABLE}
+         INSERT INTO records SELECT '{RESTORE_KEY}', 0, x'' WHERE {is_lost};
+         PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {FORMAT_VERSION};"
     ))
 }
 
@@ -85,12 +109,6 @@ pub(crate) fn check_ledger(connection: &Connection, path: &Path) -> Result<(), S
     read_format(connection, path)?;
     let result: String = connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
     if result == "ok" { Ok(()) } else { Err(StoreError::Corrupt(result)) }
-}
-
-/// Returns the position that follows every queued document of the ledger at `path`, in any format.
-pub(crate) fn read_outbox_end(path: &Path) -> Result<u64, StoreError> {
-    let sql = "SELECT ifnull(max(position) + 1, 0) FROM outbox";
-    Ok(Connection::open(path)?.query_row(sql, [], |row| row.get::<_, i64>(0))? as u64)
 }
 
 /// Returns the salt of the lift log's records that the database does not have yet.

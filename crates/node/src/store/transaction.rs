@@ -1,5 +1,7 @@
 //! Applies writes to the tables.
 
+use std::path::Path;
+
 use rusqlite::{Connection, params};
 use sinbrook_protocol::ledger::{Document, DocumentKey, Operation};
 use sinbrook_protocol::storage::{StoredEntry, Write};
@@ -8,9 +10,13 @@ use sinbrook_sqlite::row_store;
 use sinbrook_sqlite::sql::execute_statement;
 
 use super::StoreError;
+use super::legacy::import_directory;
 use super::log::{Overlay, Salt};
 use super::migration::{migrate_records, migrate_tables};
-use super::schema::{FORMAT_VERSION, MAX_SEQUENCE, encode_identity, get_entry_key, get_namespace, read_salt};
+use super::schema::{
+    FORMAT_VERSION, MAX_SEQUENCE, RECORD_TABLE, RESTORED_MODE_KEY, encode_identity, get_entry_key, get_namespace,
+    read_salt,
+};
 use crate::random::generate_random_bytes;
 
 /// Runs `change` in one transaction, which also replaces the salt. Returns the new salt.
@@ -26,23 +32,27 @@ pub(super) fn run_transaction(
     Ok(salt)
 }
 
-/// Applies the lift log `log_bytes` to a database of `format_version`, and converts it to the current format. Returns
-/// the new salt, which also voids any intact records beyond a damaged one.
+/// Applies the lift log `log_bytes` to a database of `format_version`, and converts it to the current format with
+/// the files of earlier releases in `data_directory`. Returns the new salt, which also voids any intact records beyond a damaged one.
 pub(super) fn recover_database(
     connection: &Connection,
     format_version: i32,
     log_bytes: &[u8],
+    data_directory: Option<&Path>,
 ) -> Result<Salt, StoreError> {
     run_transaction(connection, || {
         if format_version < 4 {
             migrate_tables(connection)?;
         }
         if format_version < FORMAT_VERSION {
-            return migrate_records(connection, format_version, log_bytes);
+            connection.execute_batch(RECORD_TABLE)?;
+            migrate_records(connection, format_version, log_bytes)?;
+        } else {
+            let mut overlay = Overlay::new(read_salt(connection)?);
+            overlay.read_records(log_bytes)?;
+            apply_writes(connection, overlay.into_writes())?;
         }
-        let mut overlay = Overlay::new(read_salt(connection)?);
-        overlay.read_records(log_bytes)?;
-        apply_writes(connection, overlay.into_writes())
+        data_directory.map_or(Ok(()), |data_directory| import_directory(connection, data_directory))
     })
 }
 
@@ -94,7 +104,22 @@ fn apply_write(connection: &Connection, write: &Write) -> rusqlite::Result<()> {
         Write::DismissRefusal(id) => {
             execute_statement(connection, "UPDATE refusals SET id = -id, identity = NULL WHERE id = ?", [id])
         }
-        Write::RestoredMode(_) => Ok(()),
+        Write::RestoredMode(mode) => execute_statement(
+            connection,
+            "REPLACE INTO records VALUES (?, ?, ?)",
+            params![RESTORED_MODE_KEY, i64::MAX, wire::encode(mode)],
+        ),
+        Write::Record(record) => {
+            let sql = "INSERT INTO records VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET stamp = max(?2, stamp + 1), value = ?3";
+            execute_statement(connection, sql, params![record.key, record.stamp.0, record.value])
+        }
+        Write::MergeRecord(record) => {
+            let sql = "INSERT INTO records VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET stamp = ?2, value = ?3 WHERE stamp < ?2";
+            execute_statement(connection, sql, params![record.key, record.stamp.0, record.value])
+        }
+        Write::DeleteRecords(keys) => {
+            execute_statement(connection, "DELETE FROM records WHERE key >= ? AND key < ?", [&keys.start, &keys.end])
+        }
         Write::Split(split) => execute_statement(
             connection,
             "REPLACE INTO splits VALUES (?, ?)",

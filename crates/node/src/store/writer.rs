@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
 use rusqlite::config::DbConfig;
+use sinbrook_protocol::recovery::LOCATOR_KEY;
 use sinbrook_protocol::storage::{Archive, StoredState, Write, WriteBatch};
 
 use super::log::{Log, read_log};
@@ -13,15 +14,12 @@ use super::paths::{check_link, sync_database_directory};
 use super::schema::{self, FORMAT_VERSION, LEDGER_FILE_NAME};
 use super::transaction::{apply_writes, recover_database, run_transaction};
 use super::wal::Wal;
-use super::{Reader, StoreError};
+use super::{Reader, StoreError, legacy, locator};
 use crate::files::create_private_file;
-use crate::withdrawals::{REFUSED_FILE_NAME, append_positions, load_positions};
 
-/// Small pages make a commit of three or four pages cover one or two filesystem blocks. With `synchronous = NORMAL`,
-/// SQLite syncs around checkpoints, and [`Wal::sync`] adds the sync per commit that `FULL` would make. The automatic
+/// With `synchronous = NORMAL`, SQLite syncs around checkpoints, and [`Wal::sync`] adds the sync per commit that `FULL` would make. The automatic
 /// checkpoint only bounds the WAL under very large batches. `journal/storage.md` has the measurements.
 const SETTINGS: &str = "
-    PRAGMA page_size = 1024;
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = NORMAL;
     PRAGMA wal_autocheckpoint = 32768;
@@ -54,6 +52,7 @@ pub struct Store {
     commit_count: usize,
     /// A commit has failed, so the files may differ from what `log` and `connection` remember.
     has_failed: bool,
+    copies_locator: bool,
     _directory_lock: File,
 }
 
@@ -74,17 +73,24 @@ impl Store {
         schema::disable_replanning(&connection)?;
         let is_new = schema::is_empty(&connection)?;
         let format_version = if is_new { FORMAT_VERSION } else { schema::read_format(&connection, &path)? };
+        connection.pragma_update(None, "page_size", schema::PAGE_BYTES)?;
         connection.execute_batch(SETTINGS)?;
         if is_new {
-            schema::create_tables(&connection)?;
+            let is_lost = !schema::is_marked_as_new(&connection)? && !legacy::has_peer_list(data_directory);
+            let seed_writes = locator::read_copy(data_directory).filter(|_| is_lost).map(locator::list_seed_writes);
+            run_transaction(&connection, || {
+                schema::create_tables(&connection, is_lost)?;
+                apply_writes(&connection, seed_writes.unwrap_or_default())
+            })?;
         }
-        let salt = recover_database(&connection, format_version, &read_log(data_directory)?)?;
+        let salt = recover_database(&connection, format_version, &read_log(data_directory)?, Some(data_directory))?;
         let wal = Wal::open_preallocated(data_directory)?;
         // A killed process may have left a commit unsynced, and the node is about to rely on it.
         wal.sync()?;
         let log = Log::create(data_directory, salt)?;
         sync_database_directory(data_directory)?;
         directory_lock.sync_all()?;
+        legacy::delete_files(data_directory)?;
         let data_directory = data_directory.into();
         Ok(Self {
             connection,
@@ -95,34 +101,47 @@ impl Store {
             write_count: 0,
             commit_count: 0,
             has_failed: false,
+            copies_locator: false,
             _directory_lock: directory_lock,
         })
     }
 
+    /// Keeps the addresses of the holders beside the ledger too. A node that nobody can dial needs them after its loss.
+    pub(crate) fn start_locator_copy(&mut self) -> Result<(), StoreError> {
+        self.copies_locator = true;
+        let records = self.open_reader()?.read_prefix(LOCATOR_KEY)?;
+        records.iter().for_each(|record| locator::update_copy(&self.data_directory, record));
+        Ok(())
+    }
+
+    /// Opens another connection to the ledger.
+    pub fn open_reader(&self) -> Result<Reader, StoreError> {
+        Reader::open(&self.data_directory)
+    }
+
     /// Reads what the core needs at start.
     pub fn load_stored_state(&self) -> Result<StoredState, StoreError> {
-        let mut state = Reader::open(&self.data_directory)?.read_stored_state()?;
-        let refused = BTreeSet::from_iter(load_positions::<u32>(&self.data_directory, REFUSED_FILE_NAME)?);
-        for (link, position, record) in &mut state.outbox {
-            record.is_outdated |= refused.contains(&(link.0, *position));
-        }
-        Ok(state)
+        self.open_reader()?.read_stored_state()
     }
 
     /// Returns the core's read access to history.
     pub fn open_archive(&self) -> Result<Box<dyn Archive>, StoreError> {
-        Ok(Box::new(Reader::open(&self.data_directory)?))
+        Ok(Box::new(self.open_reader()?))
     }
 
     /// Writes `batch` as one transaction, and returns when it is durable. After an error the process must stop.
     pub fn commit(&mut self, batch: WriteBatch) -> Result<(), StoreError> {
         self.has_failed = true;
-        let refused = list_refused_positions(&batch.writes);
+        for write in batch.writes.iter().filter(|_| self.copies_locator) {
+            if let Write::Record(record) = write {
+                locator::update_copy(&self.data_directory, record);
+            }
+        }
         if !self.log.append_batch(&batch)? {
             self.commit_to_database(batch.writes)?;
         }
         self.has_failed = false;
-        Ok(append_positions(&self.data_directory, REFUSED_FILE_NAME, &refused)?)
+        Ok(())
     }
 
     /// Moves the lift log's records into the database, in one durable transaction with `writes`.
@@ -182,13 +201,12 @@ impl Drop for Store {
     }
 }
 
-/// Returns the link and the outbox position of each document that `writes` refuse.
-fn list_refused_positions(writes: &[Write]) -> Vec<(u32, u64)> {
-    let find_position = |pair: &[Write]| match pair {
-        [Write::Outbox { link, position, record: None }, Write::Refusal(_)] => Some((link.0, *position)),
-        _ => None,
-    };
-    writes.windows(2).filter_map(find_position).collect()
+/// Creates the ledger of a new firm in `data_directory`, whose node then knows that it has lost nothing. The caller must
+/// sync the directory.
+pub(crate) fn create_new_ledger(data_directory: &Path) -> Result<(), StoreError> {
+    let path = data_directory.join(LEDGER_FILE_NAME);
+    schema::mark_as_new(&open_private_database(&path)?)?;
+    Ok(File::open(path)?.sync_all()?)
 }
 
 /// Opens a database, which it creates so that only its owner can read it.

@@ -7,7 +7,7 @@ mod peer_list;
 mod status;
 mod table;
 
-pub(crate) use self::peer_list::PeerList;
+pub(crate) use self::peer_list::{PeerList, PeerRecord, convert_peer_list};
 pub(crate) use connection::{Connection, ConnectionPath, LENGTH_BYTES, decode_length, encode_message};
 pub(crate) use dial::{CallQueue, DialRequest, DialTarget, MAX_WAITING_CALLS};
 pub(crate) use packet::{Call, Control, ForwardError, Packet, RELAY_SHUTDOWN_VERSION, Selection};

@@ -1,25 +1,18 @@
-//! `peers.txt`: on each line a peer's key and a JSON record. A later line replaces an earlier one.
-//!
-//! An old or empty ledger lacks trustlines. With this list the node still knows them, so it queues their documents
-//! instead of refusing them, and dials their peers. The list is only a hint: a peer that dials restores its trustline
-//! without it. So appends are not synced, and a damaged line is skipped.
+//! The addresses of each peer and its current outage, as records of the ledger. Both are hints, so no write is synced.
 
-use std::collections::BTreeMap;
-use std::fs;
-use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::{PublicKey, Time};
+use sinbrook_protocol::recovery::ADDRESS_SECTION;
+use sinbrook_protocol::storage::{Record, format_setting_key};
+use sinbrook_protocol::{PublicKey, Time, wire};
 
 use crate::address::{AddressAnnouncement, validate_dial_address};
-use crate::config::PEER_LIST_FILE_NAME;
-use crate::files::{FileError, attach_path, build_private_options, write_private_file};
+use crate::store::{Reader, StoreError};
 
-/// The file is rewritten when it has more lines than this for each peer.
-const MAX_LINES_PER_PEER: usize = 16;
-/// After a crash, the node counts as running until its next start if that is this soon after the last change of the file.
+const OUTAGE_PREFIX: &str = "local/outage/";
+/// After a crash, the node counts as running until its next start if that is this soon after the last change.
 const MAX_CRASH_INTERVAL: Duration = Duration::from_secs(120);
 
 /// What a node keeps about one peer across restarts.
@@ -32,46 +25,78 @@ pub struct PeerRecord {
     /// The last addresses at which it has relayed before its current one, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_addresses: Vec<String>,
-    /// The start of the current outage.
+    /// The start of the current outage. It changes often, so it is no part of the recovery record.
+    #[serde(skip)]
     pub disconnected_at: Option<Time>,
     /// The part of that outage in which this node was stopped.
-    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    #[serde(skip)]
     pub stopped_duration: Duration,
 }
 
-/// The file and its content.
+impl PeerRecord {
+    fn get_outage(&self) -> (Option<Time>, Duration) {
+        (self.disconnected_at, self.stopped_duration)
+    }
+
+    fn has_same_addresses(&self, other: &Self) -> bool {
+        (&self.given_address, &self.announcement, &self.former_addresses)
+            == (&other.given_address, &other.announcement, &other.former_addresses)
+    }
+
+    /// Returns the key and the value of the setting with the addresses.
+    pub(crate) fn encode_addresses(&self, peer_key: PublicKey) -> (String, Option<Vec<u8>>) {
+        (format_setting_key(ADDRESS_SECTION, &peer_key.to_string()), serde_json::to_vec(self).ok())
+    }
+}
+
+/// The record of each peer.
+#[derive(Default)]
 pub struct PeerList {
-    data_directory: PathBuf,
     records: BTreeMap<PublicKey, PeerRecord>,
-    /// `None` if the last line may be incomplete, so that the next change must rewrite the file.
-    line_count: Option<usize>,
-    /// The last change of the file before this run, at which the node was running. [`Self::start_run`] moves it to the end
-    /// of a stop that `stopped_duration` covers.
+    changed_addresses: BTreeSet<PublicKey>,
+    changed_outages: BTreeSet<PublicKey>,
+    /// The last change of an outage before this run, at which the node was running. [`Self::start_run`] moves it to the
+    /// end of a stop that `stopped_duration` covers.
     earlier_change_time: Option<Time>,
 }
 
 impl PeerList {
-    /// Reads the list in `data_directory`. A missing file is an empty list.
-    pub fn load(data_directory: &Path) -> Self {
-        let bytes = fs::read(data_directory.join(PEER_LIST_FILE_NAME)).unwrap_or_default();
-        let text = String::from_utf8_lossy(&bytes);
-        let mut records = BTreeMap::new();
-        records.extend(text.lines().filter_map(parse_line));
-        let line_count = (text.is_empty() || text.ends_with('\n')).then(|| text.lines().count());
-        let modified = fs::metadata(data_directory.join(PEER_LIST_FILE_NAME)).and_then(|metadata| metadata.modified());
-        let earlier_change_time =
-            modified.ok().and_then(|time| Some(Time::default() + time.duration_since(std::time::UNIX_EPOCH).ok()?));
-        Self { data_directory: data_directory.into(), records, line_count, earlier_change_time }
+    /// Reads the list of the ledger that `reader` has open.
+    pub fn read(reader: &Reader) -> Result<Self, StoreError> {
+        let parse_setting = |(key, bytes): (String, Vec<u8>)| key.parse().ok().zip(serde_json::from_slice(&bytes).ok());
+        let records = reader.read_settings(ADDRESS_SECTION)?.into_iter().filter_map(parse_setting).collect();
+        let mut list = Self { records, ..Self::default() };
+        reader.read_prefix(OUTAGE_PREFIX)?.into_iter().for_each(|record| list.load_outage(record));
+        Ok(list)
     }
 
-    /// Takes the node's start at `now`. The next change of the file stores for how long it was stopped.
+    fn load_outage(&mut self, Record { key, stamp, value }: Record) {
+        if let (Ok(peer_key), Some(Ok(outage))) =
+            (key[OUTAGE_PREFIX.len()..].parse(), value.as_deref().map(wire::decode))
+        {
+            let record = self.records.entry(peer_key).or_default();
+            (record.disconnected_at, record.stopped_duration) = outage;
+            self.earlier_change_time = self.earlier_change_time.max(Some(stamp));
+        }
+    }
+
+    /// Takes the addresses of `stored`, which has those of the recovery record, unless this list has changed them since.
+    pub fn merge_addresses(&mut self, stored: Self) {
+        for (peer_key, record) in stored.records.into_iter().filter(|(key, _)| !self.changed_addresses.contains(key)) {
+            let own = self.records.entry(peer_key).or_default();
+            (own.given_address, own.announcement, own.former_addresses) =
+                (record.given_address, record.announcement, record.former_addresses);
+        }
+    }
+
+    /// Takes the node's start at `now`, and adds the time for which it was stopped to each outage.
     pub fn start_run(&mut self, now: Time) {
         let Some(change_time) = self.earlier_change_time else { return };
         let has_crashed = self.records.values().any(|record| record.disconnected_at.is_none());
         if !has_crashed || now - change_time > MAX_CRASH_INTERVAL {
-            for record in self.records.values_mut().filter(|record| record.disconnected_at.is_some()) {
+            for (&peer_key, record) in self.records.iter_mut().filter(|(_, record)| record.disconnected_at.is_some()) {
                 record.stopped_duration = record.stopped_duration.saturating_add(now - change_time);
-                self.line_count = None;
+                self.changed_outages.insert(peer_key);
             }
             self.earlier_change_time = Some(now.max(change_time));
         }
@@ -88,53 +113,42 @@ impl PeerList {
         &self.records
     }
 
-    /// Returns the content of a file with one line for each peer.
-    pub fn to_text(&self) -> String {
-        self.records.iter().map(format_line).collect()
-    }
-
     /// Applies `change` to the record of `peer_key`, which it creates if there is none. Returns the old record.
-    pub fn update_record(&mut self, peer_key: PublicKey, change: impl FnOnce(&mut PeerRecord)) -> Option<PeerRecord> {
-        let old_record = self.records.get(&peer_key).cloned();
-        change(self.records.entry(peer_key).or_default());
-        if old_record.as_ref() != self.records.get(&peer_key)
-            && let Err(error) = self.write_record(peer_key)
-        {
-            tracing::warn!("cannot update the list of peers: {error}");
-        }
+    pub fn update_record(&mut self, peer_key: PublicKey, change: impl FnOnce(&mut PeerRecord)) -> PeerRecord {
+        let record = self.records.entry(peer_key).or_default();
+        let old_record = record.clone();
+        change(record);
+        self.changed_addresses.extend((!record.has_same_addresses(&old_record)).then_some(peer_key));
+        self.changed_outages.extend((record.get_outage() != old_record.get_outage()).then_some(peer_key));
         old_record
     }
 
-    fn write_record(&mut self, peer_key: PublicKey) -> Result<(), FileError> {
-        if let Some(line_count) =
-            self.line_count.take().filter(|&count| count < MAX_LINES_PER_PEER * self.records.len())
-        {
-            let path = self.data_directory.join(PEER_LIST_FILE_NAME);
-            let line = format_line((&peer_key, &self.records[&peer_key]));
-            let file = build_private_options().append(true).open(&path);
-            file.and_then(|mut file| file.write_all(line.as_bytes())).map_err(attach_path(&path))?;
-            self.line_count = Some(line_count + 1);
-        } else {
-            write_private_file(&self.data_directory, PEER_LIST_FILE_NAME, &self.to_text())?;
-            self.line_count = Some(self.records.len());
-        }
-        Ok(())
+    /// Returns the records of the ledger that have changed since the last call.
+    pub fn take_changes(&mut self, read_clock: impl Fn() -> Time) -> Vec<Record> {
+        let addresses = std::mem::take(&mut self.changed_addresses).into_iter();
+        let outages = std::mem::take(&mut self.changed_outages).into_iter();
+        let encode_outage =
+            |key| (format!("{OUTAGE_PREFIX}{key}"), Some(wire::encode(&self.records[&key].get_outage())));
+        let changes = addresses.map(|key| self.records[&key].encode_addresses(key)).chain(outages.map(encode_outage));
+        changes.map(|(key, value)| Record { key, stamp: read_clock(), value }).collect()
     }
 }
 
-fn format_line((peer_key, record): (&PublicKey, &PeerRecord)) -> String {
-    format!("{peer_key} {}\n", serde_json::to_string(record).expect("a record has no map"))
-}
-
-/// In format 1, only an optional address follows the key.
-fn parse_line(line: &str) -> Option<(PublicKey, PeerRecord)> {
-    let (peer_key, text) = line.split_once(' ')?;
-    let record = match text {
-        "" => PeerRecord::default(),
-        _ if text.starts_with('{') => serde_json::from_str(text).ok()?,
-        _ => PeerRecord { given_address: validate_dial_address(text).ok().map(|()| text.into()), ..Default::default() },
+/// Returns the settings for the `text` of a `peers.txt`. Each line has a key and a record, or in format 1 an optional
+/// address. A later line replaces an earlier one, and a damaged one is skipped.
+pub(crate) fn convert_peer_list(text: &str) -> Vec<(String, Option<Vec<u8>>)> {
+    let parse_line = |line: &str| {
+        let (peer_key, text) = line.split_once(' ')?;
+        let record = match text.starts_with('{') {
+            true => serde_json::from_str(text).ok()?,
+            false => PeerRecord {
+                given_address: validate_dial_address(text).ok().map(|()| text.into()),
+                ..Default::default()
+            },
+        };
+        Some(record.encode_addresses(peer_key.parse().ok()?))
     };
-    Some((peer_key.parse().ok()?, record))
+    BTreeMap::from_iter(text.lines().filter_map(parse_line)).into_iter().collect()
 }
 
 #[cfg(test)]
@@ -143,22 +157,22 @@ mod tests {
 
     #[test]
     fn outage_counts_only_the_time_in_which_the_node_may_have_been_running() {
-        let directory = tempfile::tempdir().unwrap();
         let [absent, other] = [[1; 32], [2; 32]].map(PublicKey);
+        let mut stored_records = BTreeMap::<String, Record>::new();
         // Returns the seconds of the outage that a run finds at its start. Without `stopped_at`, the run crashes.
-        let run_node = |started_at: u64, stopped_at: Option<u64>| {
+        let mut run_node = |started_at: u64, stopped_at: Option<u64>| {
             let to_time = |seconds| Time::default() + Duration::from_secs(seconds);
-            let mut list = PeerList::load(directory.path());
+            let mut list = PeerList::default();
+            stored_records.values().for_each(|record| list.load_outage(record.clone()));
             list.start_run(to_time(started_at));
             let duration = list.find_outage_duration(absent);
             list.update_record(absent, |record| _ = record.disconnected_at.get_or_insert(to_time(started_at)));
             list.update_record(other, |record| record.disconnected_at = Some(to_time(started_at)));
             list.update_record(other, |record| record.disconnected_at = stopped_at.map(to_time));
-            let file = fs::File::options().append(true).open(directory.path().join(PEER_LIST_FILE_NAME)).unwrap();
-            file.set_modified(std::time::UNIX_EPOCH + Duration::from_secs(stopped_at.unwrap_or(started_at))).unwrap();
+            let changes = list.take_changes(|| to_time(stopped_at.unwrap_or(started_at)));
+            stored_records.extend(changes.into_iter().map(|record| (record.key.clone(), record)));
             duration.map(|duration| duration.as_secs())
         };
-        fs::write(directory.path().join(PEER_LIST_FILE_NAME), "").unwrap();
         assert_eq!(run_node(1_000, Some(1_001)), None);
         assert_eq!(run_node(50_000, Some(50_003)), Some(1));
         assert_eq!(run_node(50_010, None), Some(4), "bug 536");
@@ -168,19 +182,11 @@ mod tests {
     }
 
     #[test]
-    fn reads_format_1_skips_a_torn_line_and_stays_bounded() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join(PEER_LIST_FILE_NAME);
+    fn converts_format_1_and_skips_a_torn_line() {
         let [first, second] = [[1; 32], [2; 32]].map(PublicKey);
-        fs::write(&path, format!("{first} 127.0.0.1:2000\n{second} \n{first} {{\"given_address\":\"127.0")).unwrap();
-        let mut list = PeerList::load(directory.path());
-        assert_eq!(list.get_records()[&first].given_address.as_deref(), Some("127.0.0.1:2000"));
-        assert_eq!(list.get_records()[&second], PeerRecord::default());
-
-        for time in 0..100 {
-            list.update_record(second, |record| record.disconnected_at = Some(Time(time)));
-            assert_eq!(PeerList::load(directory.path()).get_records(), list.get_records());
-            assert!(fs::read_to_string(&path).unwrap().lines().count() <= 2 * MAX_LINES_PER_PEER);
-        }
+        let text = format!("{first} 127.0.0.1:2000\n{second} \n{first} {{\"given_address\":\"127.0");
+        let record = PeerRecord { given_address: Some("127.0.0.1:2000".into()), ..PeerRecord::default() };
+        let expected = [record.encode_addresses(first), PeerRecord::default().encode_addresses(second)];
+        assert_eq!(convert_peer_list(&text), expected);
     }
 }

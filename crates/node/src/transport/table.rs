@@ -1,11 +1,11 @@
 //! What a node knows about reaching each peer, and the choice of its own relays.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use sinbrook_protocol::node::TrustlineView;
+use sinbrook_protocol::storage::Record;
 use sinbrook_protocol::{PublicKey, Time, TrustlineId};
 use tokio::sync::watch;
 
@@ -50,14 +50,13 @@ pub struct PeerTable {
 }
 
 impl PeerTable {
-    /// Reads the list of peers in `data_directory`.
-    pub(crate) fn open(data_directory: &Path, own_key: PublicKey, config: &Config) -> Self {
+    /// Takes the stored `list` of peers.
+    pub(crate) fn new(mut list: PeerList, own_key: PublicKey, config: &Config) -> Self {
         let announcement = AddressAnnouncement {
             address: config.advertised_address.clone(),
             relays: Vec::new(),
             is_relay: config.relay,
         };
-        let mut list = PeerList::load(data_directory);
         list.start_run(read_wall_clock());
         let table = Self {
             own_key,
@@ -67,6 +66,18 @@ impl PeerTable {
         };
         table.select_relays();
         table
+    }
+
+    /// Returns the records of the ledger that have changed since the last call.
+    pub(crate) fn take_changes(&self) -> Vec<Record> {
+        self.lock_peers().list.take_changes(read_wall_clock)
+    }
+
+    /// See [`PeerList::merge_addresses`].
+    pub(crate) fn merge_addresses(&self, stored: PeerList) {
+        self.lock_peers().list.merge_addresses(stored);
+        self.select_relays();
+        self.wake_dialers();
     }
 
     /// Returns how the trustline with `peer_key` is connected.
@@ -241,7 +252,7 @@ impl PeerTable {
     fn update_peer(&self, peer_key: PublicKey, state: Option<PeerState>, change: impl FnOnce(&mut PeerRecord)) {
         let mut peers = self.lock_peers();
         peers.states.extend(state.map(|state| (peer_key, state)));
-        let was_relay = peers.list.update_record(peer_key, change).is_some_and(|record| record.announcement.is_relay);
+        let was_relay = peers.list.update_record(peer_key, change).announcement.is_relay;
         let is_relay = peers.list.get_records()[&peer_key].announcement.is_relay;
         drop(peers);
         if was_relay || is_relay {
@@ -280,13 +291,22 @@ impl PeerTable {
 
 #[cfg(test)]
 mod tests {
+    use sinbrook_protocol::storage::{Write, WriteBatch};
+
     use super::*;
 
     #[test]
     fn keeps_its_relays_until_one_disconnects_and_remembers_them() {
         let directory = tempfile::tempdir().unwrap();
+        let mut store = crate::store::Store::open(directory.path()).unwrap();
         let config = Config::new("Mill", "EUR", "127.0.0.1:2001".parse().unwrap());
-        let open_table = || PeerTable::open(directory.path(), PublicKey([0; 32]), &config);
+        let open_table = || {
+            PeerTable::new(
+                PeerList::read(&crate::store::Reader::open(directory.path()).unwrap()).unwrap(),
+                PublicKey([0; 32]),
+                &config,
+            )
+        };
         let list_ports = |table: &PeerTable| {
             let mut ports: Vec<_> = table.list_own_addresses().iter_mut().filter_map(String::pop).collect();
             ports.sort();
@@ -304,6 +324,8 @@ mod tests {
         table.set_disconnected(PublicKey([3; 32]), DisconnectionCause::Connecting);
         assert_eq!(list_ports(&table), "2456");
         announce(2, false);
+        let writes = table.take_changes().into_iter().map(|record| Write::Record(record.into())).collect();
+        store.commit(WriteBatch { writes }).unwrap();
         assert_eq!([list_ports(&table), list_ports(&open_table())], ["3456", "3456"]);
     }
 }

@@ -1,12 +1,13 @@
 //! What the node's owner can ask about documents, and can take back.
 
 use sinbrook_ledger::{
-    Amount, Document, DocumentKey, DocumentKind, DocumentRecord, Effects, HoldReason, LinkId, PendingView, Side,
-    TrustlineId, WithdrawError,
+    Amount, Document, DocumentKey, DocumentKind, DocumentRecord, Effects, HoldReason, LinkId, PendingView, Side, Time,
+    WithdrawError,
 };
 
 use super::Node;
-use crate::storage::Write;
+use crate::recovery::{ENDED_SECTION, WITHDRAWN};
+use crate::storage::{Record, Write, format_setting_key};
 
 impl Node {
     /// Returns a document of the log of `link`, which the peer may not have confirmed yet.
@@ -67,21 +68,12 @@ impl Node {
     /// See [`Replica::withdraw_document`](sinbrook_ledger::Replica::withdraw_document).
     pub fn withdraw_document(&mut self, link: LinkId, position: u64, is_forced: bool) -> Result<(), WithdrawError> {
         self.activate_link(link);
-        self.links[link.get_index()].replica.withdraw_document(position, is_forced, &mut self.effects)
-    }
-
-    /// See [`Replica::repeat_withdrawal`](sinbrook_ledger::Replica::repeat_withdrawal).
-    pub fn repeat_withdrawal(&mut self, trustline: TrustlineId, position: u64) {
-        if let Some(link) = self.find_link(trustline) {
-            self.links[link.get_index()].replica.repeat_withdrawal(position, &mut self.effects);
-        }
-    }
-
-    /// See [`Replica::skip_position`](sinbrook_ledger::Replica::skip_position). A lost ledger may lack `link`.
-    pub fn skip_outbox_position(&mut self, link: LinkId, position: u64) {
-        if let Some(state) = self.links.get_mut(link.get_index()) {
-            state.replica.skip_position(position);
-        }
+        let replica = &mut self.links[link.get_index()].replica;
+        replica.withdraw_document(position, is_forced, &mut self.effects)?;
+        // An old disk or an old copy of the recovery record still has the document.
+        let key = format_setting_key(ENDED_SECTION, &format!("{}/{position}", replica.id));
+        self.write_record(Record { key, stamp: Time(position as i64), value: Some(WITHDRAWN.into()) });
+        Ok(())
     }
 
     /// Deletes the refusal to which the store gave `id`.

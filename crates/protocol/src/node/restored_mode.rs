@@ -45,11 +45,12 @@ impl Node {
         let is_known = (booked_at..=now.shift(self.wall_clock_offset)).contains(&self.restored_mode.restored_at);
         if !is_known && !self.is_restored() {
             self.start_restored_mode(now);
+            self.await_holders(now);
             self.outputs.push_back(Output::DataLoss(link));
         }
     }
 
-    fn start_restored_mode(&mut self, now: Time) {
+    pub(super) fn start_restored_mode(&mut self, now: Time) {
         let outbox_end = self.links.iter().map(|state| state.replica.get_restored_end()).max().or(Some(0));
         self.set_restored_mode(RestoredMode { restored_at: now.shift(self.wall_clock_offset), outbox_end });
     }

@@ -29,6 +29,9 @@ pub enum Output {
     Reply(RequestId, Result<DocumentState, SubmitError>),
     /// Tell the owner that two processes use one key.
     Duplicate(LinkId, Duplicate),
+    /// Read the settings again, which now have those of the recovery record. Apply them, and then call
+    /// [`Node::handle_settings_applied`](super::Node::handle_settings_applied).
+    SettingsRecovered,
     /// Answer a submitted barrier.
     Barrier(RequestId),
     /// Pass this to [`Node::handle_credential`](super::Node::handle_credential) at the peer, ahead of the link's next frame.
@@ -46,6 +49,9 @@ pub enum DisconnectReason {
     /// The offset between the two clocks has changed, so it must be measured again.
     #[error("the clock of one end has jumped")]
     ClockJump,
+    /// The recovery record has entries or documents that the comparison of the logs must see.
+    #[error("the recovery record has returned entries or documents")]
+    RecoveredEntries,
     /// The owner has approved another key of the peer, or has ended a block.
     #[error("this firm has approved or unblocked a key of the peer")]
     KeyPolicy,

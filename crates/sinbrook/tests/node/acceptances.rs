@@ -6,10 +6,10 @@ use std::net::{SocketAddr, TcpListener};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use sinbrook_node::client::ClientError;
-use sinbrook_node::contacts::{CONTACTS_FILE_NAME, Contacts};
+use sinbrook_node::contacts::Contacts;
 use sinbrook_protocol::{Amount, TrustlineId};
 
-use crate::data_directory::{reset_directory, write_backup};
+use crate::data_directory::{edit_contacts, reset_directory, write_backup};
 use crate::disk_faults::DiskFaults;
 use crate::invitations::{check_trustline, create_invitation, launch_without_listener};
 use crate::relays::{join_relay, launch_relay};
@@ -102,7 +102,7 @@ fn acceptance_applies_at_both_ends_or_neither_after_a_kill_at_any_write() {
             let (old_limits, code) = (get_granted_limits([&nodes[0], &nodes[1]], trustline), format!("S-{index}"));
             let request = json!({"invitation": issued["invitation"], "account_code": code});
             let accept = || nodes[1].client.post::<Value>("/v1/invitations/accept", &request);
-            if !faults.inject_fault("kill", index, CONTACTS_FILE_NAME, accept).1 {
+            if !faults.inject_fault("kill", index, "ledger.sqlite-wal", accept).1 {
                 assert!(index >= 6, "only {index} faults");
                 break;
             }
@@ -141,9 +141,7 @@ fn repeated_invite_prints_an_invitation_that_can_be_accepted() {
 fn change_under_a_wrong_clock_does_not_extend_later_invitations() {
     let mut mill = TestNode::create("Mill");
     let (now, year) = (sinbrook_node::calendar::read_wall_clock(), 365 * 86_400_000_000);
-    let mut contacts = Contacts::default();
-    contacts.superseded_invitations.insert(TrustlineId([1; 16]), now.shift(year));
-    fs::write(mill.data_directory.join(CONTACTS_FILE_NAME), contacts.to_json()).unwrap();
+    edit_contacts(&mill, |contacts| _ = contacts.superseded_invitations.insert(TrustlineId([1; 16]), now.shift(year)));
     mill.start();
     for options in [&["invite"][..], &["invite", "--valid-days", "7"]] {
         let expires_at: jiff::Timestamp = mill.run_json(options)["expires_at"].as_str().unwrap().parse().unwrap();
@@ -156,9 +154,9 @@ fn withdrawn_opening_is_not_sent_after_a_restart() {
     let (mut mill, mut bakery) = (TestNode::launch("Mill"), TestNode::create("Bakery"));
     let issued = mill.run_json(&["invite"]);
     mill.stop(Signal::TERM);
-    let mut contacts = Contacts::load(&mill.data_directory).unwrap();
-    contacts.invitations.values_mut().for_each(|issued| issued.accepted_by = Some(bakery.public_key));
-    fs::write(mill.data_directory.join(CONTACTS_FILE_NAME), contacts.to_json()).unwrap();
+    edit_contacts(&mill, |contacts| {
+        contacts.invitations.values_mut().for_each(|issued| issued.accepted_by = Some(bakery.public_key))
+    });
     mill.start();
     wait_until("the opening is queued", || mill.get_status().pending_count == 1);
     let trustline = TrustlineId::from_keys(mill.public_key, bakery.public_key);
@@ -193,9 +191,6 @@ fn invitation_after_a_lost_disk_keeps_a_longer_delay() {
     wait_for_agreement(&mill, &bakery, trustline);
     bakery.stop(Signal::KILL);
     crate::recovery::take_ledger(&bakery);
-    for name in ["peers.txt", CONTACTS_FILE_NAME] {
-        fs::remove_file(bakery.data_directory.join(name)).unwrap();
-    }
     bakery.start();
     send_acceptance(&bakery, &create_invitation(&mill, &["--delay-hours", "1"])).unwrap();
     wait_for_agreement(&mill, &bakery, trustline);
@@ -213,7 +208,7 @@ fn invitation_of_format_1_changes_no_open_side() {
     issued.invitation.extension = None;
     let invitation = issued.invitation.to_string();
     contacts.invitations.insert(issued.invitation.get_id(), issued);
-    fs::write(mill.data_directory.join(CONTACTS_FILE_NAME), contacts.to_json()).unwrap();
+    edit_contacts(&mill, |stored| *stored = contacts);
     mill.start();
     assert!(bakery.run_failing(&["accept", &invitation, "--yes"]).contains("closed or changed after"));
 }
@@ -226,7 +221,9 @@ fn limit_does_not_change_unless_the_older_invitations_are_superseded() {
     mill.stop(Signal::TERM);
     mill.start();
     let lower_limit = || mill.run_failing(&["limit", &trustline.to_string(), "--granted-limit", "1"]);
-    assert!(faults.inject_fault("full", 0, CONTACTS_FILE_NAME, lower_limit).1);
+    assert!(faults.inject_fault("full", 0, "ledger.sqlite-wal", lower_limit).1);
+    mill.wait_for_exit();
+    mill.start();
     assert_eq!(get_granted_limits([&mill, &bakery], trustline), [Amount(100_000_000); 2]);
 }
 

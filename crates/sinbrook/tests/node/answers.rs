@@ -1,7 +1,6 @@
 //! A request is decided against the log that its document joins, and its answer stays true.
 
-use std::fs::{self, File};
-use std::time::{Duration, SystemTime};
+use std::fs;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -382,11 +381,10 @@ fn recovered_node_never_refuses_a_document_of_a_trustline_that_it_may_have_lost(
     stop_peer(&node, &mut peer);
     node.stop(Signal::TERM);
     take_ledger(&node);
-    fs::remove_file(node.data_directory.join("peers.txt")).unwrap();
-    node.start();
-    node.stop(Signal::TERM);
-    let marker = File::create(node.data_directory.join("recovered")).unwrap();
-    marker.set_modified(SystemTime::now() - Duration::from_hours(48)).unwrap();
+    // An earlier release has recovered the directory long ago.
+    for (file_name, text) in [("peers.txt", ""), ("recovered", "1000000\n")] {
+        fs::write(node.data_directory.join(file_name), text).unwrap();
+    }
     node.start();
     assert_eq!(get_error(node.post_invoice(trustline, "1", "5")), (503, "catching_up".into()));
 }

@@ -72,16 +72,17 @@ fn relay_announces_that_it_has_closed_and_reopened() {
 }
 
 #[test]
-fn ledger_keeps_the_relay_that_works_when_the_list_of_peers_is_lost() {
+fn firm_without_a_listener_finds_the_relay_that_works_after_losing_its_ledger() {
     let mut relays = ["First", "Second"].map(launch_relay);
     let ([mill, mut bakery], trustline) = launch_relayed_pair(&relays[0]);
     join_relay(&mill, &relays[1]);
-    let (path, address) = (bakery.data_directory.join("peers.txt"), relays[1].config.advertised_address.clone());
-    wait_until("it is announced", || fs::read_to_string(&path).unwrap().contains(address.as_ref().unwrap()));
+    let address = relays[1].config.advertised_address.clone();
+    wait_until("it is announced", || crate::data_directory::has_stored_address(&bakery, address.as_ref().unwrap()));
     relays[0].stop(Signal::KILL);
     wait_until("the trustline has moved", || get_connection(&bakery, trustline).relay_address == address);
+    crate::recovery::store_record(&bakery);
     bakery.stop(Signal::TERM);
-    fs::remove_file(path).unwrap();
+    take_ledger(&bakery);
     bakery.start();
     wait_for_agreement(&mill, &bakery, trustline);
 }

@@ -9,6 +9,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use sinbrook_node::config::{CONFIG_FILE_NAME, Config, IDENTITY_FILE_NAME, load_identity};
 use sinbrook_node::contacts::Contacts;
+use sinbrook_node::store::{Reader, Store};
 use sinbrook_protocol::{Amount, PublicKey, Signer, TrustlineId, wire};
 
 use crate::disk_faults::DiskFaults;
@@ -43,6 +44,20 @@ pub fn reset_directory(node: &TestNode, files: &[(PathBuf, Vec<u8>)]) {
     fs::remove_dir_all(&node.data_directory).unwrap();
     fs::create_dir(&node.data_directory).unwrap();
     files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+}
+
+/// Applies `change` to the settings of the stopped `node`.
+pub fn edit_contacts(node: &TestNode, change: impl FnOnce(&mut Contacts)) {
+    let mut store = Store::open(&node.data_directory).unwrap();
+    let mut contacts = Contacts::load(&node.data_directory).unwrap();
+    change(&mut contacts);
+    contacts.save(&mut store).unwrap();
+}
+
+/// Returns whether the ledger of `node` has `address` among those of its peers.
+pub fn has_stored_address(node: &TestNode, address: &str) -> bool {
+    let settings = Reader::open(&node.data_directory).unwrap().read_settings("addresses").unwrap();
+    settings.iter().any(|(_, value)| String::from_utf8_lossy(value).contains(address))
 }
 
 pub fn read_signing_key(node: &TestNode) -> PublicKey {
@@ -111,10 +126,9 @@ fn init_from_a_key_needs_a_confirmation_after_a_fault_at_any_write() {
             reset_directory(&node, files);
             let (_, is_hit) = faults.inject_fault(action, index, "/node", || run_init(&node));
             assert!(Config::load(&node.data_directory).is_ok() || run_init(&node), "{action} {index}");
-            let is_unconfirmed = Contacts::load(&node.data_directory).unwrap().unconfirmed_restore.is_some();
-            assert_eq!(Config::load(&node.data_directory).unwrap().clearing, !is_unconfirmed, "{action} {index}");
-            let is_recovered = read_signing_key(&node) == node.public_key && is_unconfirmed;
-            assert_eq!(is_recovered, !files.is_empty(), "{action} {index}");
+            let is_restored = Store::open(&node.data_directory).unwrap().open_reader().unwrap().is_restored().unwrap();
+            let is_recovered = read_signing_key(&node) == node.public_key && is_restored;
+            assert_eq!((is_recovered, is_restored), (!files.is_empty(), !files.is_empty()), "{action} {index}");
             is_hit
         });
     }

@@ -78,9 +78,6 @@ fn new_invitation_recovers_the_log_of_a_firm_that_nobody_can_dial() {
     let entries = wait_for_agreement(&mill, &bakery, trustline);
     bakery.stop(Signal::KILL);
     crate::recovery::take_ledger(&bakery);
-    for file_name in ["peers.txt", "contacts.json"] {
-        fs::remove_file(bakery.data_directory.join(file_name)).ok();
-    }
 
     bakery.start();
     bakery.run_json(&["accept", &create_invitation(&mill, &[]), "--yes"]);
@@ -128,7 +125,7 @@ fn used_invitation_does_not_reopen_a_trustline_even_if_only_the_log_remembers_it
     bakery.run_json(&["close", "Mill"]);
     wait_until("the closure is saved", || !bakery.get_trustline(trustline).unwrap().open);
     bakery.stop(Signal::TERM);
-    fs::remove_file(bakery.data_directory.join("contacts.json")).unwrap();
+    crate::data_directory::edit_contacts(&bakery, |contacts| contacts.used_invitations.clear());
     bakery.start();
     wait_until("the trustline is synced", || bakery.get_trustline(trustline).unwrap().synced);
 

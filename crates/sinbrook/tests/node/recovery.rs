@@ -29,6 +29,14 @@ pub fn take_ledger(node: &TestNode) -> Vec<(PathBuf, Vec<u8>)> {
     ledger
 }
 
+/// Returns once the connected holders of `node` have its whole recovery record.
+pub fn store_record(node: &TestNode) {
+    wait_until("a holder has the record", || {
+        let status: Value = node.client.post("/v1/recovery/store", &()).unwrap();
+        status["holders"].as_array().unwrap().iter().any(|holder| holder["current"] == true)
+    });
+}
+
 pub fn put_ledger(ledger: &[(PathBuf, Vec<u8>)]) {
     ledger.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
 }

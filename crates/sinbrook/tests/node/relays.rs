@@ -62,8 +62,8 @@ fn firms_without_ports_connect_by_invitation_and_survive_the_loss_of_a_relay() {
 
     // The invitation did not name this relay.
     join_relay(&mill, &relays[1]);
-    let read_peer_list = || std::fs::read_to_string(bakery.data_directory.join("peers.txt")).unwrap();
-    wait_until("it is announced", || read_peer_list().contains(relays[1].config.advertised_address.as_ref().unwrap()));
+    let address = relays[1].config.advertised_address.as_ref().unwrap();
+    wait_until("it is announced", || crate::data_directory::has_stored_address(&bakery, address));
     relays[0].stop(Signal::KILL);
     for node in [&mut mill, &mut bakery] {
         node.stop(Signal::KILL);

@@ -110,20 +110,13 @@ fn unchanged_accounts_file_after_a_restart_ends_only_an_acceptance_with_another_
 }
 
 #[test]
-fn restore_keeps_a_waiting_acceptance_only_with_the_terms_that_it_had_at_the_backup() {
-    let ([mut node, _inviter], _, invitation) = prepare_acceptance(&["--accepted-limit", "7"]);
-    let older_contacts = Contacts::load(&node.data_directory).unwrap();
-    node.run_json(&["accept", &invitation, "--yes", "--account-code", "C-2", "--granted-limit", "3"]);
+fn restore_ends_a_waiting_acceptance_whose_terms_may_have_changed_since() {
+    let ([mut node, _inviter], _, _) = prepare_acceptance(&["--accepted-limit", "7"]);
     let backup = write_backup(&node, "backup");
     node.stop(Signal::TERM);
-    let current_contacts = Contacts::load(&node.data_directory).unwrap();
-    for (contacts, expected_count) in [(current_contacts, 1), (older_contacts, 0)] {
-        std::fs::write(node.data_directory.join("contacts.json"), contacts.to_json()).unwrap();
-        crate::recovery::take_ledger(&node);
-        let notes = String::from_utf8(node.build_command(&["restore", &backup]).output().unwrap().stderr).unwrap();
-        assert_eq!(Contacts::load(&node.data_directory).unwrap().acceptances.len(), expected_count);
-        assert_eq!(notes.contains("The waiting acceptance"), expected_count == 0, "{notes}");
-    }
+    crate::recovery::take_ledger(&node);
+    node.run_json(&["restore", &backup]);
+    assert!(Contacts::load(&node.data_directory).unwrap().acceptances.is_empty());
 }
 
 #[test]
@@ -198,6 +191,6 @@ fn acceptance_keeps_a_dial_address_in_place_of_one_that_has_failed() {
     node.run_json(&["accept", &create_invitation(&inviter, &["--peer-address", own_address]), "--yes"]);
     wait_until("no acceptance waits", || Contacts::load(&node.data_directory).unwrap().acceptances.is_empty());
     wait_for_agreement(&node, &inviter, trustline);
-    let peer_list = std::fs::read_to_string(node.data_directory.join("peers.txt")).unwrap();
-    assert!(peer_list.lines().last().unwrap().contains(&working_address.unwrap()), "{peer_list}");
+    let record = sinbrook_node::store::Reader::open(&node.data_directory).unwrap().read_trustlines().unwrap().remove(0);
+    assert_eq!(record.dial_address, working_address);
 }

@@ -8,7 +8,6 @@ use rustix::process::Signal;
 use sinbrook_node::config::{CONFIG_FILE_NAME, Config, IDENTITY_FILE_NAME};
 use sinbrook_node::contacts::Contacts;
 use sinbrook_node::signed_total::{TotalError, TotalSum};
-use sinbrook_protocol::TrustlineId;
 
 use crate::data_directory::{is_successful, read_files, read_signing_key, reset_directory, write_backup};
 use crate::disk_faults::DiskFaults;
@@ -31,44 +30,6 @@ fn create_used_node() -> TestNode {
     create_invitation(&node, &[]);
     node.stop(Signal::TERM);
     node
-}
-
-#[test]
-fn restore_does_not_return_a_removed_or_promised_account_code() {
-    let (([mut mill, _bakery], trustline), cafe) = (launch_pair(), TestNode::launch("Cafe"));
-    let id = trustline.to_string();
-    mill.run_json(&["account", &id, "C-7"]);
-    let backup = write_backup(&mill, "backup");
-    mill.run_json(&["account", &id]);
-    mill.stop(Signal::TERM);
-    assert!(replace_ledger(&mill, &backup).contains("does not get the account code \"C-7\""));
-    mill.start();
-    let invitation = create_invitation(&mill, &["--account-code", "c-7"]);
-    mill.stop(Signal::TERM);
-    // Release 0.3.0 did not record the removal.
-    let mut contacts = Contacts::load(&mill.data_directory).unwrap();
-    contacts.removed_account_codes.clear();
-    fs::write(mill.data_directory.join("contacts.json"), contacts.to_json()).unwrap();
-    assert!(replace_ledger(&mill, &backup).contains("which an unused invitation"));
-    mill.start();
-    cafe.run_json(&["accept", &invitation, "--yes"]);
-    let expected = [(TrustlineId::from_keys(mill.public_key, cafe.public_key), "c-7".into())];
-    assert_eq!(Contacts::load(&mill.data_directory).unwrap().account_codes, expected.into());
-}
-
-#[test]
-fn restore_takes_the_code_of_an_invitation_that_the_backup_has_used() {
-    let [mut mill, cafe] = ["Mill", "Cafe"].map(TestNode::launch);
-    let invitation = create_invitation(&mill, &["--account-code", "C-7"]);
-    mill.stop(Signal::TERM);
-    let old_files = read_files(&mill);
-    mill.start();
-    cafe.run_json(&["accept", &invitation, "--yes"]);
-    mill.stop(Signal::TERM);
-    let backup = write_backup(&mill, "backup");
-    reset_directory(&mill, &old_files);
-    assert!(replace_ledger(&mill, &backup).contains("gets the backup's account code \"C-7\""));
-    assert_eq!(Vec::from_iter(Contacts::load(&mill.data_directory).unwrap().account_codes.values()), ["C-7"]);
 }
 
 #[test]
@@ -152,24 +113,6 @@ fn symbolic_link_to_the_settings_stays() {
     }
     assert!(link.is_symlink() && Config::load(&node.data_directory).unwrap().clearing);
     assert!(fs::read_to_string(&target).unwrap().contains(&node.config.api_token));
-}
-
-#[test]
-fn restore_keeps_only_the_invitations_that_had_not_ended_at_the_backup() {
-    let mut node = TestNode::launch("Mill");
-    let invite_firm = |node: &TestNode| node.run_json(&["invite"])["id"].as_str().unwrap().to_owned();
-    let [revoked, open] = [&node; 2].map(invite_firm);
-    let contacts = Contacts::load(&node.data_directory).unwrap();
-    node.run_json(&["revoke", &revoked]);
-    let backup = write_backup(&node, "backup");
-    let later = invite_firm(&node);
-    node.stop(Signal::TERM);
-    let mut merged = Contacts::load(&node.data_directory).unwrap();
-    merged.invitations.extend(contacts.invitations);
-    fs::write(node.data_directory.join("contacts.json"), merged.to_json()).unwrap();
-    assert!(replace_ledger(&node, &backup).contains(&format!("Invitation {revoked} is revoked")));
-    let ids = Contacts::load(&node.data_directory).unwrap().invitations.into_keys();
-    assert_eq!(BTreeSet::from_iter(ids), [open, later].into());
 }
 
 #[test]
@@ -278,38 +221,6 @@ fn backup_of_a_read_only_directory_has_its_transfers() {
     reset_directory(&node, &[]);
     node.run_json(&["restore", &backup]);
     assert!(node.data_directory.join("transfers.sqlite").exists());
-}
-
-#[test]
-fn restore_does_not_return_a_code_that_an_earlier_release_has_removed() {
-    let ([mut node, peer], trustline) = launch_pair();
-    node.run_json(&["account", &trustline.to_string(), "C-7"]);
-    let backup = write_backup(&node, "backup");
-    // Such a release wrote no checksum after the last page.
-    let file = fs::File::options().write(true).open(&backup).unwrap();
-    file.set_len(file.metadata().unwrap().len() / 512 * 512).unwrap();
-    node.stop(Signal::TERM);
-    let mut contacts = Contacts::load(&node.data_directory).unwrap();
-    contacts.account_codes.clear();
-    fs::write(node.data_directory.join("contacts.json"), contacts.to_json()).unwrap();
-    assert!(replace_ledger(&node, &backup).contains("does not get the account code \"C-7\""));
-    let count_codes = |node: &TestNode| Contacts::load(&node.data_directory).unwrap().account_codes.len();
-    assert_eq!(count_codes(&node), 0);
-
-    // Directories that lack the code because they are new get it.
-    let mut files = read_files(&node);
-    files.retain(|(path, _)| path.ends_with(IDENTITY_FILE_NAME) || path.ends_with(CONFIG_FILE_NAME));
-    for has_run in [false, true] {
-        reset_directory(&node, &files);
-        if has_run {
-            node.start();
-            wait_for_agreement(&node, &peer, trustline);
-            create_invitation(&node, &[]);
-            node.stop(Signal::TERM);
-        }
-        replace_ledger(&node, &backup);
-        assert_eq!(count_codes(&node), 1);
-    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::{Document, DocumentKey, DocumentRecord, Operation, Position, Queue, Row, RowTable};
 use sinbrook_protocol::lift::{LiftRecord, Split};
 use sinbrook_protocol::storage::{
-    Archive, OutboxRecord, Refusal, RestoredMode, StoredEntry, StoredState, TrustlineRecord, Write,
+    Archive, OutboxRecord, Record, Refusal, RestoredMode, StoredEntry, StoredState, TrustlineRecord, Write,
 };
 use sinbrook_protocol::{LinkId, wire};
 
@@ -21,6 +21,7 @@ pub struct Disk {
     lifts: BTreeMap<LiftId, LiftRecord>,
     refusals: Vec<Refusal>,
     splits: BTreeMap<LiftId, Split>,
+    records: BTreeMap<String, Record>,
     restored_mode: RestoredMode,
 }
 
@@ -61,6 +62,11 @@ impl Disk {
         self.outbox.iter().map(|(&(link, _), record)| (link, &record.submission.document))
     }
 
+    /// Returns the records by key.
+    pub fn get_records(&self) -> &BTreeMap<String, Record> {
+        &self.records
+    }
+
     /// Returns the number of unfinished lifts.
     pub fn get_lift_count(&self) -> usize {
         self.lifts.len()
@@ -94,6 +100,15 @@ impl Disk {
             Write::Refusal(refusal) => self.refusals.push(*refusal),
             Write::DismissRefusal(index) => drop(self.refusals.remove(index as usize)),
             Write::RestoredMode(mode) => self.restored_mode = mode,
+            Write::Record(mut record) => {
+                record.stamp =
+                    self.records.get(&record.key).map_or(record.stamp, |old| old.stamp.shift(1).max(record.stamp));
+                self.records.insert(record.key.clone(), *record);
+            }
+            Write::MergeRecord(record)
+                if self.records.get(&record.key).is_some_and(|old| old.stamp >= record.stamp) => {}
+            Write::MergeRecord(record) => drop(self.records.insert(record.key.clone(), *record)),
+            Write::DeleteRecords(keys) => self.records.extract_if(keys, |_, _| true).for_each(drop),
             Write::Split(split) => drop(self.splits.insert(split.lift_id, *split)),
         }
     }
@@ -140,6 +155,15 @@ impl Archive for SharedDisk {
 
     fn read_entries(&self, link: LinkId, first_sequence: u64, limit: usize) -> Vec<StoredEntry> {
         self.lock().read_entries(link, first_sequence).take(limit).collect()
+    }
+
+    fn read_records(&self, start: &str, end: &str, limit: usize) -> Vec<Record> {
+        self.lock()
+            .records
+            .range(start.to_owned()..end.to_owned())
+            .take(limit)
+            .map(|(_, record)| record.clone())
+            .collect()
     }
 
     fn read_rows(&self, link: LinkId, queue: Queue, from: Position, limit: usize) -> Vec<(Position, Row)> {

@@ -467,6 +467,10 @@ impl Archive for EmptyArchive {
         None
     }
 
+    fn read_records(&self, _: &str, _: &str, _: usize) -> Vec<sinbrook_protocol::storage::Record> {
+        Vec::new()
+    }
+
     fn read_rows(&self, _: LinkId, _: Queue, _: Position, _: usize) -> Vec<(Position, Row)> {
         Vec::new()
     }

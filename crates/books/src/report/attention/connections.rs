@@ -33,11 +33,17 @@ impl Collector<'_> {
             );
             add_problem(AttentionKind::LogConflict, message);
         }
-        if status.lost_entry_count > 0 {
-            let message = format!(
-                "Both you and {name} have lost entries of your log: {} or more. Issue the missing documents again.",
-                status.lost_entry_count
-            );
+        if let Some(count) = status.lost_entry_count {
+            let message = match count {
+                0 => format!(
+                    "Both you and {name} have lost your disks, so your log lacks any entries after the last recovery \
+                     record or backup. Compare it with your accounts, and issue the missing documents again."
+                ),
+                _ => format!(
+                    "Your log with {name} lacks {count} or more entries that {name} has signed and has not returned. Issue \
+                     the missing documents again."
+                ),
+            };
             add_problem(AttentionKind::LostEntries, message);
         }
     }

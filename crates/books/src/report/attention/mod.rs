@@ -23,9 +23,10 @@ use crate::calendar::to_timestamp;
 /// How long a duplicate node stays in the list after it was last seen.
 const DUPLICATE_MAX_AGE: Duration = Duration::from_hours(24);
 
-const RESTORED_MESSAGE: &str = "This node was restored, so clearing is off and earlier queued documents wait. Import the \
-    bank statements since the backup again. Repeat your later write-offs, blocks, withdrawals and settings, and check \
-    which set-offs you have exported already. Then confirm by setting clearing to on or off.";
+const RESTORED_MESSAGE: &str = "This node has lost data, so it sets nothing off, and earlier queued documents wait. It \
+    resumes by itself once the partners that hold its recovery record have answered. If they cannot, repeat your later \
+    write-offs, blocks, withdrawals and settings, and check which set-offs you have exported already. Then confirm by \
+    setting clearing to on or off.";
 
 const DEFAULT_MAX_AGE_DAYS: u16 = 30;
 

@@ -123,7 +123,7 @@ fn write_off_hides_no_damage_of_the_log() {
     let network = Network::new(&["Mill", "Bakery"]);
     let absent = LinkStatus { is_written_off: true, is_offline: true, ..LinkStatus::default() };
     let absence = Some(Absence { since: jiff::Timestamp::UNIX_EPOCH, cause: "it is off".into() });
-    let status = LinkStatus { has_log_conflict: true, lost_entry_count: 1, absence, ..absent };
+    let status = LinkStatus { has_log_conflict: true, lost_entry_count: Some(1), absence, ..absent };
     let expected = ["log_conflict Bakery null", "lost_entries Bakery null"];
     assert_eq!(describe_attention(&network, &network.build_ledger(0), status), expected);
 }

@@ -118,7 +118,7 @@ impl Download {
             kind: FileKind::Statement,
             allow_stale: self.stale.allow_stale,
             allow_provisional: self.provisional.allow_provisional,
-            is_recovering: state.links.is_recovering() || state.contacts.get().unconfirmed_restore.is_some(),
+            is_recovering: state.engine.look_up(crate::recovery::may_lack_trustlines).await,
         };
         let statuses = read_link_statuses(&state).await;
         state.engine.flush().await;

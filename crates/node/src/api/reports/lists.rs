@@ -51,13 +51,15 @@ pub(super) async fn read_page<T: Send + 'static>(
     list: impl Fn(&Snapshot, &dyn LedgerReader, Option<Cursor>, usize) -> Result<T, ReportError> + Send + 'static,
 ) -> Result<Json<CheckedPage<T>>, ApiError> {
     let (cursor, limit) = (page.parse_cursor()?, page.get_limit()?);
-    let (books, contacts) = (state.books.clone(), state.contacts.get());
+    let contacts = state.contacts.get();
     let count_stale_trustlines = move |node: &Node| {
         let views = node.iter_links().map(|link| node.get_trustline(link));
         let covered = views.filter(|view| !view.has_caught_up && trustline_id.is_none_or(|id| id == view.id));
         covered
             .filter(|view| !contacts.write_offs.contains_key(&view.id))
-            .map(|view| LinkStatus::from_view(view, books.entry_counts.has_known_entries(&view)))
+            .map(|view| {
+                LinkStatus::from_view(view, node.find_link(view.id).is_some_and(|link| node.is_log_current(link)))
+            })
             .filter(|status| status.is_stale)
             .count()
     };
@@ -197,11 +199,12 @@ pub async fn read_attention(
     limit: usize,
 ) -> Result<Page<AttentionItem>, ApiError> {
     let (own_key, statuses) = (state.identity.get_public_key(), read_link_statuses(state).await);
+    let is_restored = state.engine.look_up(sinbrook_protocol::Node::is_restored).await;
     let (contacts, duplicate_detected_at) = (state.contacts.get(), *state.endpoint.duplicate_detected_at.borrow());
     let query = move |ledger: &Reader| {
         let node = NodeStatus {
             now: read_wall_clock(),
-            is_restored: contacts.unconfirmed_restore.is_some(),
+            is_restored: is_restored,
             duplicate_detected_at,
             withdrawals: &contacts.forced_withdrawals,
         };

@@ -23,7 +23,7 @@ pub(crate) fn build_router() -> OpenApiRouter<AppState> {
 
 /// Returns the status of every link, indexed by link.
 async fn read_link_statuses(state: &AppState) -> Vec<LinkStatus> {
-    let (books, contacts, peers) = (state.books.clone(), state.contacts.get(), state.peers.clone());
+    let (contacts, peers) = (state.contacts.get(), state.peers.clone());
     let now = state.engine.read_time();
     let read_status = move |node: &Node, link| {
         let view = node.get_trustline(link);
@@ -31,7 +31,7 @@ async fn read_link_statuses(state: &AppState) -> Vec<LinkStatus> {
         LinkStatus {
             absence: connection
                 .map(|status| Absence { since: status.since, cause: status.message.unwrap_or_default() }),
-            lost_entry_count: books.entry_counts.count_lost_entries(&view),
+            lost_entry_count: node.find_lost_entry_count(link),
             only_relay: peers.find_only_relay(view.record.peer_key),
             block_note: contacts.find_block(&view).and_then(|block| block.note.clone()),
             is_written_off: contacts.write_offs.contains_key(&view.id),
@@ -39,7 +39,7 @@ async fn read_link_statuses(state: &AppState) -> Vec<LinkStatus> {
             clock_difference: node.get_clock_difference(now, link),
             peer_clock_lag: node.get_peer_clock_lag(now, link),
             is_set_off_paused: node.is_set_off_paused(link),
-            ..LinkStatus::from_view(view, books.entry_counts.has_known_entries(&view))
+            ..LinkStatus::from_view(view, node.is_log_current(link))
         }
     };
     let read_statuses = move |node: &Node| {

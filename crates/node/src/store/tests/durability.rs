@@ -18,7 +18,6 @@ use super::*;
 use crate::backup::PendingBackup;
 use crate::files::write_private_file;
 use crate::restore::restore_backup;
-use crate::withdrawals::{load_withdrawals, save_withdrawal};
 
 #[derive(Default)]
 struct Disk {
@@ -201,13 +200,14 @@ fn private_files_backups_and_restored_ledgers_survive() {
 }
 
 #[test]
-fn withdrawals_survive_also_after_an_incomplete_line() {
-    let (directory, trustline) = (start_recording(), TrustlineId([1; 16]));
-    let load_after_power_loss = || load_withdrawals(simulate_power_loss(&directory).path()).unwrap();
-    save_withdrawal(directory.path(), trustline, 7).unwrap();
-    assert_eq!(load_after_power_loss(), [(trustline, 7)]);
-    let mut file = fs::File::options().append(true).open(directory.path().join("withdrawals.txt")).unwrap();
-    std::io::Write::write_all(&mut file, b"\n0101").unwrap();
-    save_withdrawal(directory.path(), trustline, 9).unwrap();
-    assert_eq!(load_after_power_loss(), [(trustline, 7), (trustline, 9)]);
+fn files_of_earlier_releases_are_deleted_only_once_their_records_are_durable() {
+    let (directory, id) = (start_recording(), TrustlineId([1; 16]));
+    fs::write(directory.path().join("withdrawals.txt"), format!("\n{id} 7\n0101\n{id} 9")).unwrap();
+    let _store = Store::open(directory.path()).unwrap();
+    assert!(!directory.path().join("withdrawals.txt").exists());
+    let image = simulate_power_loss(&directory);
+    fs::remove_file(image.path().join("withdrawals.txt")).unwrap();
+    let _restarted_store = Store::open(image.path()).unwrap();
+    let settings = Reader::open(image.path()).unwrap().read_settings("ended_documents").unwrap();
+    assert_eq!(Vec::from_iter(settings.into_iter().map(|(key, _)| key)), [format!("{id}/7"), format!("{id}/9")]);
 }

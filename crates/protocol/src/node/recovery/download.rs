@@ -1,0 +1,293 @@
+//! Fetches a record that this disk does not know, and merges it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde_bytes::ByteBuf;
+
+use super::upload::format_log_count_prefix;
+use super::{RECOVERED_UNTIL_KEY, RESTORE_TIMEOUT, format_link_key};
+use crate::ledger::Violation;
+use crate::node::effects::Effect;
+use crate::node::{DisconnectReason, Node, Output};
+use crate::recovery::{ENDED_SECTION, Item, Locator, LogPart, RecoveryMessage, Segment, WITHDRAWN};
+use crate::storage::{OutboxRecord, Write, format_setting_key};
+use crate::{Digest, LinkId, PublicKey, Time, TrustlineId};
+
+type Outbox = BTreeMap<(LinkId, u64), OutboxRecord>;
+
+/// The outbox of the newest record so far. It joins the node's own once the holders are heard.
+pub(super) struct RecoveredOutbox {
+    stamp: Time,
+    documents: Outbox,
+}
+
+/// The fetch of one partner's segments.
+#[derive(Default)]
+pub(super) struct Download {
+    /// Until then, the node waits for the next segments. Only authentic ones extend it.
+    deadline: Option<Time>,
+    /// Whether the last segment had entries, and its stamp. Both only increase, so no replay lasts.
+    position: Option<(bool, Time)>,
+    max_stamp: Time,
+    /// The stamp of the last segment without entries, if this disk has not sent it.
+    new_stamp: Option<Time>,
+    has_snapshot: bool,
+    documents: Outbox,
+    /// The outbox of a snapshot that has not ended.
+    snapshot_keys: BTreeSet<(LinkId, u64)>,
+    /// How many entries of each link the partner has without a gap.
+    log_counts: BTreeMap<LinkId, u64>,
+}
+
+impl Download {
+    pub fn is_awaited(&self) -> bool {
+        self.deadline.is_some()
+    }
+}
+
+impl Node {
+    /// Takes what the peer of `link` says that it stores for this node.
+    pub(super) fn handle_inventory(&mut self, now: Time, link: LinkId, locator: Option<ByteBuf>, stamp: Option<Time>) {
+        if let Some(bytes) = locator.as_ref().filter(|bytes| **bytes != self.recovery.sealed_locator)
+            && let Some(locator) = self.recovery.key.as_ref().and_then(|key| key.open_locator(bytes))
+            && locator.changed_at > self.recovery.locator.changed_at
+        {
+            self.handle_newer_record(now, locator.changed_at);
+            self.adopt_locator(locator);
+            self.store_locator();
+            self.seal_locator();
+            self.announce_recovered_settings();
+        }
+        let progress = self.recovery.progress.get(&link).copied().unwrap_or_default();
+        let is_known =
+            stamp == Some(progress.sent_stamp) && progress.signing_key == Some(self.effects.signer.get_signing_key());
+        let Some(session) = self.recovery.sessions.get_mut(&link) else { return };
+        (session.locator_digest, session.has_segments) =
+            (locator.map(|bytes| Digest::compute(&[&bytes])), stamp.is_some());
+        self.recovery.changes.add_link_to_review(link);
+        if is_known {
+            self.record_answer(link, true);
+        } else if stamp.is_none() {
+            self.finish_download(link, Download::default());
+        } else {
+            // A holder that is behind has nothing to wait for. The fetch only finds which entries it has.
+            let is_behind = stamp < Some(progress.sent_stamp);
+            session.download = Some(Box::new(Download {
+                deadline: (!is_behind).then(|| now + RESTORE_TIMEOUT),
+                ..Download::default()
+            }));
+            if is_behind {
+                self.record_answer(link, false);
+            }
+            self.send_recovery_message(link, RecoveryMessage::Fetch);
+        }
+    }
+
+    /// Takes the holders of `locator`, and adds their trustlines if the disk lacks them.
+    pub(super) fn adopt_locator(&mut self, locator: Locator) {
+        for (peer_key, dial_address) in &locator.holders {
+            self.restore_trustline(*peer_key, dial_address.clone());
+        }
+        let bootstrap = std::mem::take(&mut self.recovery.locator.bootstrap);
+        for record in &locator.settings {
+            if self.find_record(&record.key).is_none_or(|own| own.stamp < record.stamp) {
+                self.effects.write(Write::MergeRecord(record.clone().into()));
+            }
+        }
+        self.recovery.locator = Locator { bootstrap, ..locator };
+    }
+
+    fn restore_trustline(&mut self, peer_key: PublicKey, dial_address: Option<String>) -> LinkId {
+        match self.find_peer_link(peer_key) {
+            Some(link) if dial_address.is_none() || self.get_trustline(link).record.dial_address.is_some() => link,
+            _ => self.add_trustline(peer_key, dial_address),
+        }
+    }
+
+    /// Takes the proof that a run which this disk has lost was alive at `stamp`.
+    fn handle_newer_record(&mut self, now: Time, stamp: Time) {
+        if !self.is_restored() && self.get_restored_at().is_none_or(|time| time < stamp) {
+            self.start_restored_mode(now);
+        }
+        if self.is_restored() {
+            self.await_holders(now);
+        }
+    }
+
+    fn announce_recovered_settings(&mut self) {
+        self.recovery.unapplied_count += 1;
+        self.effects.require_sync();
+        self.effects.emit_when_durable(Effect::Output(Output::SettingsRecovered));
+    }
+
+    pub(super) fn handle_segments(&mut self, now: Time, link: LinkId, segments: Vec<ByteBuf>) -> Result<(), Violation> {
+        let download = self.recovery.sessions.get_mut(&link).and_then(|session| session.download.take());
+        let mut download = download.ok_or("segments of the recovery record that this node has not asked for")?;
+        if segments.is_empty() {
+            self.finish_download(link, *download);
+            return Ok(());
+        }
+        for bytes in segments {
+            let segment =
+                self.recovery.key.as_ref().and_then(|key| key.open::<Segment>(&self.get_peer_key(link).0, &bytes));
+            let is_next = |segment: &Segment| Some((segment.header.is_log, segment.header.stamp)) > download.position;
+            let Some(segment) = segment.filter(is_next) else {
+                // They are damaged, forged or under another key. The next upload replaces them.
+                self.send_recovery_message(link, RecoveryMessage::Discard);
+                self.recovery.sessions.entry(link).and_modify(|session| session.has_segments = false);
+                self.finish_download(link, Download { has_snapshot: false, log_counts: BTreeMap::new(), ..*download });
+                return Ok(());
+            };
+            self.merge_segment(now, link, &mut download, segment);
+        }
+        download.deadline = download.deadline.map(|_| now + RESTORE_TIMEOUT);
+        if let Some(session) = self.recovery.sessions.get_mut(&link) {
+            session.download = Some(download);
+            self.send_recovery_message(link, RecoveryMessage::Fetch);
+        }
+        Ok(())
+    }
+
+    fn merge_segment(
+        &mut self,
+        now: Time,
+        holder: LinkId,
+        download: &mut Download,
+        Segment { header, items }: Segment,
+    ) {
+        let is_new = self.recovery.progress.get(&holder).is_none_or(|progress| progress.sent_stamp < header.stamp);
+        (download.position, download.max_stamp) =
+            (Some((header.is_log, header.stamp)), download.max_stamp.max(header.stamp));
+        if is_new {
+            self.handle_newer_record(now, header.stamp);
+            download.new_stamp = download.new_stamp.max(Some(header.stamp));
+        }
+        if header.starts_snapshot {
+            download.snapshot_keys.clear();
+        }
+        for item in items {
+            match item {
+                Item::Setting(record) if is_new => self.effects.write(Write::MergeRecord(Box::new(record))),
+                Item::Trustline(peer_key, dial_address, peer_head) if is_new => {
+                    let link = self.restore_trustline(peer_key, dial_address);
+                    if self.links[link.get_index()].caught_up_count.is_none() {
+                        self.mark_stale(link, peer_head.map_or(0, |signed| signed.head.entry_count));
+                    }
+                }
+                Item::Setting(_) | Item::Trustline(..) => {}
+                Item::Outbox(peer_key, position, record) => {
+                    let key = (self.restore_trustline(peer_key, None), position);
+                    download.snapshot_keys.insert(key);
+                    download.documents.remove(&key);
+                    download.documents.extend(record.map(|record| (key, record)));
+                }
+                Item::Entries(peer_key, part) => {
+                    let link = self.restore_trustline(peer_key, None);
+                    let count = download.log_counts.entry(link).or_default();
+                    if part.start.entry_count <= *count {
+                        *count = (part.start.entry_count + part.entries.len() as u64).max(*count);
+                    }
+                    self.import_entries(now, link, part);
+                }
+            }
+        }
+        if header.ends_snapshot {
+            download.has_snapshot = true;
+            download.documents.retain(|key, _| download.snapshot_keys.contains(key));
+        }
+    }
+
+    /// Appends those entries of `part` that continue the log of `link`. The peer may have lost them too.
+    fn import_entries(&mut self, now: Time, link: LinkId, LogPart { start, mut entries, peer_head }: LogPart) {
+        let own_head = self.links[link.get_index()].replica.record.state.head;
+        let known_count = own_head.entry_count.checked_sub(start.entry_count).map(|count| count as usize);
+        let Some(known_count) = known_count.filter(|&count| count < entries.len()) else { return };
+        if entries[..known_count].iter().fold(start, |head, (entry, _)| head.chain_entry(entry)) != own_head {
+            return;
+        }
+        if !self.links[link.get_index()].replica.can_import() {
+            self.disconnect_link(now, link, DisconnectReason::RecoveredEntries);
+        }
+        let state = &mut self.links[link.get_index()];
+        let clocks = state.get_clocks(now, self.wall_clock_offset);
+        // This node has accepted the same entries before. Were one invalid, the peer's log would decide.
+        let _invalid =
+            state.replica.import_entries(entries.split_off(known_count), peer_head, clocks, &mut self.effects);
+        self.activate_link(link);
+        self.process_effects(now);
+    }
+
+    fn finish_download(&mut self, link: LinkId, download: Download) {
+        let Download { max_stamp, new_stamp, has_snapshot, documents, log_counts, .. } = download;
+        let prefix = format_log_count_prefix(link);
+        if self.recovery.progress.contains_key(&link) {
+            self.delete_records(prefix.clone());
+        }
+        log_counts.iter().for_each(|(&other, count)| self.write_value(format_link_key(&prefix, other), count));
+        self.recovery.changes.set_holder_state(link, max_stamp, log_counts);
+        if let Some(stamp) = new_stamp {
+            let newest_stamp = self.recovery.recovered_outbox.as_ref().map(|outbox| outbox.stamp);
+            if Some(stamp) > newest_stamp.max(self.recovery.recovered_until) {
+                self.recovery.recovered_outbox = Some(RecoveredOutbox { stamp, documents });
+            }
+            self.announce_recovered_settings();
+        }
+        self.record_answer(link, has_snapshot && new_stamp.is_some());
+    }
+
+    /// Stops waiting for the holders that have sent nothing for a timeout.
+    pub(super) fn expire_downloads(&mut self, now: Time) {
+        for link in self.list_holders() {
+            if let Some(download) = self.recovery.sessions.get_mut(&link).and_then(|session| session.download.as_mut())
+            {
+                download.deadline.take_if(|deadline| *deadline <= now);
+            }
+        }
+    }
+
+    pub(super) fn get_download_timeout(&self) -> Option<Time> {
+        if self.recovery.gate == super::Gate::Open {
+            return None;
+        }
+        let sessions = self.list_holders().into_iter().filter_map(|link| self.recovery.sessions.get(&link));
+        sessions.filter_map(|session| session.download.as_ref()?.deadline).min()
+    }
+
+    /// Adds the documents of the newest record to the outbox, and takes out those that a lost run has ended.
+    pub(super) fn restore_outbox(&mut self, now: Time) {
+        let Some(RecoveredOutbox { stamp, documents }) = self.recovery.recovered_outbox.take() else { return };
+        for ((link, position), record) in documents {
+            // Only the comparison of the logs tells whether the document was saved or refused since.
+            if !self.links[link.get_index()].replica.can_import() {
+                self.disconnect_link(now, link, DisconnectReason::RecoveredEntries);
+            }
+            self.links[link.get_index()].replica.import_document(position, record, &mut self.effects);
+            self.activate_link(link);
+        }
+        self.repeat_ended_documents();
+        self.recovery.recovered_until = Some(stamp);
+        self.write_value(RECOVERED_UNTIL_KEY.into(), &stamp);
+        self.effects.require_sync();
+    }
+
+    /// Returns the trustline and the position of each ended document, and whether it was withdrawn.
+    fn list_ended_documents(&self) -> impl Iterator<Item = (TrustlineId, u64, bool)> + use<> {
+        self.list_values(&format_setting_key(ENDED_SECTION, "")).into_iter().filter_map(|(key, value)| {
+            let (id, position) = key.split_once('/')?;
+            Some((id.parse().ok()?, position.parse().ok()?, value == WITHDRAWN))
+        })
+    }
+
+    /// Returns the trustlines on which the owner has ever withdrawn a document.
+    pub fn list_withdrawing_trustlines(&self) -> BTreeSet<TrustlineId> {
+        self.list_ended_documents().filter_map(|(id, _, is_withdrawn)| is_withdrawn.then_some(id)).collect()
+    }
+
+    pub(super) fn repeat_ended_documents(&mut self) {
+        for (id, position, is_withdrawn) in self.list_ended_documents() {
+            if let Some(link) = self.find_link(id) {
+                self.links[link.get_index()].replica.end_document(position, is_withdrawn, &mut self.effects);
+            }
+        }
+    }
+}

@@ -1,0 +1,427 @@
+//! A node's part in recovery: as the owner of a record, and as a holder for its partners.
+//!
+//! A node cannot tell by itself that its disk is old. So after each start it compares no log until its holders have
+//! said what they store, or a timeout has passed. Without that comparison it saves, sends and sets off nothing.
+
+mod download;
+mod holder;
+mod upload;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use self::download::{Download, RecoveredOutbox};
+use self::holder::HeldRecords;
+use self::upload::{Changes, Upload};
+use super::effects::Effect;
+use super::{Node, RequestId};
+use crate::ledger::{Effects, LedgerEffect, LedgerMessage, SignedHead, Violation};
+use crate::recovery::{
+    HolderStatus, LOCATOR_KEY, Locator, RECOVERY_VERSION, RESTORE_KEY, RecoveryKey, RecoveryMessage, RecoveryOptions,
+    RecoveryStatus,
+};
+use crate::wire::Message;
+use crate::{Digest, LinkId, PublicKey, Time, TrustlineId, wire};
+
+/// How long a node without evidence of a loss waits for absent holders, from its first connection.
+const START_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for a restored node, which also needs the answers of half of its holders.
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(10);
+
+const PROGRESS_PREFIX: &str = "local/progress/";
+const STALE_PREFIX: &str = "local/stale/";
+const CONFIRMED_AT_KEY: &str = "local/confirmed-at";
+const RECOVERED_UNTIL_KEY: &str = "local/recovered-until";
+
+/// What a node knows of the record at one partner.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Progress {
+    /// The last segment that this disk has sent. A later one comes from a run that it has lost.
+    sent_stamp: Time,
+    /// The key from which the encryption of those segments derives.
+    signing_key: Option<PublicKey>,
+    stored_at: Option<Time>,
+}
+
+/// The state of one connection, from the peer's first message.
+#[derive(Default)]
+struct Session {
+    /// The peer has sent its inventory.
+    has_inventory: bool,
+    /// The hash of the locator that the peer has.
+    locator_digest: Option<Digest>,
+    /// The peer has segments of this node.
+    has_segments: bool,
+    accepts_logs: bool,
+    has_peer_lost_disk: bool,
+    download: Option<Box<Download>>,
+    upload: Option<Box<Upload>>,
+}
+
+/// The step that starts the comparison of a log.
+enum DeferredStart {
+    /// The follower has yet to announce its head.
+    SendHello,
+    /// The sequencer has yet to take this head of the follower.
+    HandleHello(Box<SignedHead>),
+}
+
+/// Whether logs may be compared.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Gate {
+    #[default]
+    Open,
+    /// The timeout starts with the first connection.
+    Closed { deadline: Option<Time> },
+    /// The timeout has passed, but a restored node lacks answers or a download is running.
+    Overdue,
+}
+
+/// Everything about recovery in one run.
+#[derive(Default)]
+pub(super) struct Recovery {
+    /// `None` until [`Node::start_recovery`].
+    key: Option<RecoveryKey>,
+    holder_count: usize,
+    locator: Locator,
+    sealed_locator: ByteBuf,
+    progress: BTreeMap<LinkId, Progress>,
+    sessions: BTreeMap<LinkId, Session>,
+    gate: Gate,
+    deferred_starts: BTreeMap<LinkId, DeferredStart>,
+    /// The partners that have answered in this run, and whether this disk now has all of a complete record of theirs.
+    answers: BTreeMap<LinkId, bool>,
+    /// The [`Output::SettingsRecovered`](super::Output::SettingsRecovered) that the driver has yet to confirm.
+    unapplied_count: usize,
+    recovered_outbox: Option<RecoveredOutbox>,
+    recovered_until: Option<Time>,
+    confirmed_at: Option<Time>,
+    /// The links that have not caught up since a loss, with the number of entries that each is known to have had.
+    stale_counts: BTreeMap<LinkId, u64>,
+    /// The links that have lost entries, or may have, with the number of those that are known.
+    lost_counts: BTreeMap<LinkId, u64>,
+    changes: Changes,
+    /// The partners that have refused the record in this run.
+    refusing_links: BTreeSet<LinkId>,
+    /// The deadline of each barrier, and whether it also waits for the entries.
+    barriers: Vec<(Time, RequestId, bool)>,
+    held: HeldRecords,
+    /// An input may have made a step possible.
+    needs_review: bool,
+}
+
+impl Node {
+    /// Makes this run store and fetch its recovery record, and hold those of its partners. It must precede the first
+    /// connection.
+    pub fn start_recovery(&mut self, now: Time, options: RecoveryOptions) {
+        self.recovery = Box::new(Recovery {
+            key: Some(RecoveryKey::new(self.effects.signer.as_ref())),
+            holder_count: options.holder_count,
+            progress: self.load_link_values(PROGRESS_PREFIX),
+            stale_counts: self.load_link_values(STALE_PREFIX),
+            recovered_until: self.find_value(RECOVERED_UNTIL_KEY),
+            confirmed_at: self.find_value(CONFIRMED_AT_KEY),
+            changes: Changes::new(now, self.links.len()),
+            held: HeldRecords::new(self.load_link_values(holder::ACCOUNT_PREFIX)),
+            ..Recovery::default()
+        });
+        self.adopt_locator(self.find_value(LOCATOR_KEY).unwrap_or_default());
+        self.recovery.locator.bootstrap = options.bootstrap;
+        self.seal_locator();
+        if self.find_record(RESTORE_KEY).is_some() {
+            self.enter_restored_mode(now);
+            self.delete_records(RESTORE_KEY.into());
+        }
+        if self.is_restored() || !self.recovery.locator.holders.is_empty() {
+            self.recovery.gate = Gate::Closed { deadline: None };
+        }
+        self.repeat_ended_documents();
+    }
+
+    fn load_link_values<T: serde::de::DeserializeOwned>(&self, prefix: &str) -> BTreeMap<LinkId, T> {
+        let parse_value =
+            |(key, bytes): (String, Vec<u8>)| Some((LinkId(key.parse().ok()?), wire::decode(&bytes).ok()?));
+        self.list_values(prefix).into_iter().filter_map(parse_value).collect()
+    }
+
+    /// Returns how far the record is stored.
+    pub fn get_recovery_status(&self) -> RecoveryStatus {
+        let describe_holder = |link: LinkId| {
+            let session = self.recovery.sessions.get(&link).filter(|session| session.upload.is_some());
+            HolderStatus {
+                peer_key: self.get_peer_key(link),
+                stored_at: self.recovery.progress.get(&link).and_then(|progress| progress.stored_at),
+                is_current: session.is_some() && !self.has_pending_upload(link, false),
+                is_log_quota_used: session.is_some_and(|session| !session.accepts_logs),
+            }
+        };
+        RecoveryStatus {
+            holders: self.list_holders().into_iter().map(describe_holder).collect(),
+            is_waiting: self.recovery.gate != Gate::Open,
+            recovered_until: self.recovery.recovered_until,
+        }
+    }
+
+    /// Returns whether a holder has confirmed in this run that the disk is current, and `link` has caught up since any
+    /// earlier loss. Its log then lacks at most the entries since the last upload.
+    pub fn is_log_current(&self, link: LinkId) -> bool {
+        let Recovery { gate, answers, stale_counts, .. } = &*self.recovery;
+        let is_confirmed = self.list_holders().iter().any(|holder| answers.get(holder) == Some(&true));
+        *gate == Gate::Open && is_confirmed && !self.is_restored() && !stale_counts.contains_key(&link)
+    }
+
+    /// Returns the number of entries that `link` is known to have lost, if it has lost some or both ends have lost their
+    /// disks. It holds for the run in which the logs were compared.
+    pub fn find_lost_entry_count(&self, link: LinkId) -> Option<u64> {
+        self.recovery.lost_counts.get(&link).copied()
+    }
+
+    /// Takes the owner's word that the restored node has all decisions, so that it resumes without its holders.
+    pub fn confirm_restore(&mut self, now: Time) {
+        if self.is_restored() {
+            self.finish_restore(now);
+            let confirmed_at = now.shift(self.wall_clock_offset);
+            self.write_value(CONFIRMED_AT_KEY.into(), &confirmed_at);
+            (self.recovery.confirmed_at, self.recovery.gate) = (Some(confirmed_at), Gate::Open);
+            self.recovery.needs_review = true;
+        }
+    }
+
+    /// Returns when the owner has last confirmed a restore that no holder had completed.
+    pub fn get_confirmed_at(&self) -> Option<Time> {
+        self.recovery.confirmed_at
+    }
+
+    /// Confirms an [`Output::SettingsRecovered`](super::Output::SettingsRecovered).
+    pub fn handle_settings_applied(&mut self) {
+        self.recovery.unapplied_count = self.recovery.unapplied_count.saturating_sub(1);
+        self.recovery.needs_review = true;
+    }
+
+    fn get_peer_key(&self, link: LinkId) -> PublicKey {
+        self.links[link.get_index()].replica.record.peer_key
+    }
+
+    fn find_peer_link(&self, peer_key: PublicKey) -> Option<LinkId> {
+        self.find_link(TrustlineId::from_keys(self.effects.signer.get_public_key(), peer_key))
+    }
+
+    fn list_holders(&self) -> Vec<LinkId> {
+        self.recovery.locator.holders.iter().filter_map(|(key, _)| self.find_peer_link(*key)).collect()
+    }
+
+    fn is_holder(&self, link: LinkId) -> bool {
+        self.recovery.locator.holders.iter().any(|(key, _)| *key == self.get_peer_key(link))
+    }
+
+    fn send_recovery_message(&mut self, link: LinkId, message: RecoveryMessage) {
+        let id = self.links[link.get_index()].replica.get_connection_id();
+        self.effects.emit_when_durable(Effect::Send(id, Message::Recovery(message)));
+    }
+
+    /// Takes the agreement of versions on the connection of `link`.
+    pub(super) fn start_recovery_session(&mut self, now: Time, link: LinkId) {
+        if self.recovery.key.is_none() || self.recovery.sessions.contains_key(&link) {
+            return;
+        }
+        self.recovery.sessions.insert(link, Session::default());
+        self.recovery.answers.remove(&link);
+        if self.recovery.gate == (Gate::Closed { deadline: None }) {
+            let timeout = if self.is_restored() { RESTORE_TIMEOUT } else { START_TIMEOUT };
+            self.recovery.gate = Gate::Closed { deadline: Some(now + timeout) };
+        }
+        if self.links[link.get_index()].replica.record.ledger_version >= RECOVERY_VERSION {
+            self.send_inventory(link);
+        } else {
+            self.record_answer(link, false);
+        }
+    }
+
+    /// Takes the end of the connection of `link`.
+    pub(super) fn end_recovery_session(&mut self, link: LinkId) {
+        self.recovery.deferred_starts.remove(&link);
+        self.recovery.held.end_session(link);
+        self.recovery.needs_review |= self.recovery.sessions.remove(&link).is_some();
+    }
+
+    pub(super) fn handle_recovery_message(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        message: RecoveryMessage,
+    ) -> Result<(), Violation> {
+        let Some(session) = self.recovery.sessions.get_mut(&link) else { return Ok(()) };
+        match message {
+            RecoveryMessage::Inventory { locator, last_stamp, accepts_logs, has_lost_disk } => {
+                if std::mem::replace(&mut session.has_inventory, true) {
+                    return Err("a second inventory of the recovery record".into());
+                }
+                (session.accepts_logs, session.has_peer_lost_disk) = (accepts_logs, has_lost_disk);
+                self.handle_inventory(now, link, locator, last_stamp);
+            }
+            RecoveryMessage::Segments(segments) => self.handle_segments(now, link, segments)?,
+            RecoveryMessage::Stored { accepts_logs } => self.handle_upload_result(now, link, Some(accepts_logs))?,
+            RecoveryMessage::Refused => self.handle_upload_result(now, link, None)?,
+            RecoveryMessage::Locator(bytes) => self.hold_locator(link, bytes)?,
+            RecoveryMessage::Store(header, bytes) => self.hold_segment(link, header, bytes)?,
+            RecoveryMessage::Fetch => self.send_held_segments(link)?,
+            RecoveryMessage::Discard => self.discard_segments(link)?,
+        }
+        Ok(())
+    }
+
+    fn record_answer(&mut self, link: LinkId, is_complete: bool) {
+        self.recovery.answers.insert(link, is_complete);
+        self.recovery.needs_review = true;
+    }
+
+    /// Returns whether the comparison of the log of `link` must wait. A node without holders may have lost their list.
+    pub(super) fn is_link_waiting(&self, link: LinkId) -> bool {
+        let Recovery { key, gate, locator, sessions, answers, unapplied_count, .. } = &*self.recovery;
+        let is_answered = sessions.contains_key(&link) && answers.contains_key(&link);
+        let needs_answer = key.is_some() && (locator.holders.is_empty() || self.is_holder(link));
+        *gate != Gate::Open || (needs_answer && (!is_answered || *unapplied_count > 0))
+    }
+
+    /// Returns true if the follower of `link` must not announce its head yet.
+    pub(super) fn defer_own_hello(&mut self, link: LinkId) -> bool {
+        let is_waiting = self.is_link_waiting(link);
+        self.recovery.deferred_starts.extend(is_waiting.then_some((link, DeferredStart::SendHello)));
+        is_waiting
+    }
+
+    /// Keeps the `head` of the follower of `link` until the link no longer waits.
+    pub(super) fn defer_peer_hello(&mut self, link: LinkId, head: SignedHead) {
+        self.recovery.deferred_starts.insert(link, DeferredStart::HandleHello(head.into()));
+    }
+
+    /// Takes the evidence that the disk is old or empty, while the node is in restored mode.
+    pub(super) fn await_holders(&mut self, now: Time) {
+        if self.recovery.key.is_some() {
+            self.recovery.gate = Gate::Closed { deadline: Some(now + RESTORE_TIMEOUT) };
+            self.recovery.needs_review = true;
+        }
+    }
+
+    /// Takes the end of the comparison of the log of `link`.
+    pub(super) fn handle_recovered_link(&mut self, link: LinkId) {
+        let Some(session) = self.recovery.sessions.get(&link) else { return };
+        let (has_peer_lost_disk, is_stale) = (session.has_peer_lost_disk, self.has_lost_disk(link));
+        let entry_count = self.links[link.get_index()].replica.record.state.head.entry_count;
+        let known_count = self.recovery.stale_counts.remove(&link);
+        let lost_count = known_count.unwrap_or(0).saturating_sub(entry_count);
+        if lost_count > 0 || (is_stale && has_peer_lost_disk) {
+            self.recovery.lost_counts.insert(link, lost_count);
+        }
+        known_count.into_iter().for_each(|_| self.delete_link_value(STALE_PREFIX, link));
+        self.recovery.needs_review |= self.recovery.locator.holders.len() < self.recovery.holder_count;
+    }
+
+    fn has_lost_disk(&self, link: LinkId) -> bool {
+        let has_caught_up = self.links[link.get_index()].caught_up_count.is_some();
+        self.recovery.stale_counts.contains_key(&link) || (self.is_restored() && !has_caught_up)
+    }
+
+    /// Records that `link` must catch up, and has had at least `entry_count` entries.
+    fn mark_stale(&mut self, link: LinkId, entry_count: u64) {
+        let count = *self
+            .recovery
+            .stale_counts
+            .entry(link)
+            .and_modify(|old| *old = entry_count.max(*old))
+            .or_insert(entry_count);
+        self.write_value(format_link_key(STALE_PREFIX, link), &count);
+    }
+
+    fn delete_link_value(&mut self, prefix: &str, link: LinkId) {
+        self.delete_records(format_link_key(prefix, link));
+    }
+
+    fn finish_restore(&mut self, now: Time) {
+        for link in self.iter_links() {
+            if self.has_lost_disk(link) {
+                self.mark_stale(link, 0);
+            }
+        }
+        self.leave_restored_mode(now);
+    }
+
+    /// Opens the gate and ends restored mode, as far as the holders' answers allow.
+    fn review_answers(&mut self, now: Time) {
+        let holders = self.list_holders();
+        let answers = Vec::from_iter(holders.iter().filter_map(|link| self.recovery.answers.get(link).copied()));
+        let has_quorum = 2 * answers.len() >= holders.len();
+        let has_all_answers = !holders.is_empty() && answers.len() == holders.len();
+        let mut downloads = holders.iter().filter_map(|link| self.recovery.sessions.get(link)?.download.as_ref());
+        if self.recovery.unapplied_count > 0 || downloads.any(|download| download.is_awaited()) {
+            return;
+        }
+        if has_all_answers || (self.recovery.gate == Gate::Overdue && (has_quorum || !self.is_restored())) {
+            self.recovery.gate = Gate::Open;
+        }
+        if self.recovery.gate == Gate::Open {
+            if self.is_restored() && has_quorum && answers.contains(&true) {
+                self.finish_restore(now);
+            }
+            self.restore_outbox(now);
+        }
+    }
+
+    fn resume_links(&mut self, now: Time) {
+        let links = self.recovery.deferred_starts.keys().copied().filter(|&link| !self.is_link_waiting(link));
+        for link in Vec::from_iter(links) {
+            let id = self.links[link.get_index()].replica.get_connection_id();
+            match self.recovery.deferred_starts.remove(&link) {
+                Some(DeferredStart::SendHello) => {
+                    Effects::emit_when_durable(&mut self.effects, LedgerEffect::SendHello(id))
+                }
+                Some(DeferredStart::HandleHello(head)) => {
+                    self.take_message(now, link, LedgerMessage::Hello(*head).into())
+                }
+                None => {}
+            }
+            self.activate_link(link);
+        }
+    }
+
+    /// Does the steps of recovery that inputs and timers have made due.
+    pub(super) fn advance_recovery(&mut self, now: Time) {
+        if self.get_recovery_timeout().is_none_or(|time| time > now) {
+            return;
+        }
+        self.recovery.needs_review = false;
+        if matches!(self.recovery.gate, Gate::Closed { deadline: Some(deadline) } if deadline <= now) {
+            self.recovery.gate = Gate::Overdue;
+        }
+        self.expire_downloads(now);
+        self.review_answers(now);
+        if self.recovery.gate == Gate::Open {
+            self.resume_links(now);
+        }
+        self.advance_uploads(now);
+    }
+
+    /// Returns whether the only timer is that of the next upload of entries.
+    pub(super) fn is_recovery_idle(&self) -> bool {
+        let Recovery { needs_review, gate, barriers, changes, .. } = &*self.recovery;
+        !needs_review && !matches!(gate, Gate::Closed { deadline: Some(_) }) && barriers.is_empty() && changes.is_idle()
+    }
+
+    pub(super) fn get_recovery_timeout(&self) -> Option<Time> {
+        let recovery = &self.recovery;
+        if recovery.needs_review {
+            return Some(Time::default());
+        }
+        let gate_deadline = if let Gate::Closed { deadline } = recovery.gate { deadline } else { None };
+        let deadlines = recovery.barriers.iter().map(|(deadline, ..)| *deadline);
+        deadlines.chain(gate_deadline).chain(recovery.changes.get_timeout()).chain(self.get_download_timeout()).min()
+    }
+}
+
+/// Returns the key of the value of `link`. Its fixed width keeps one key from being a prefix of another.
+fn format_link_key(prefix: &str, link: LinkId) -> String {
+    format!("{prefix}{:010}", link.0)
+}
