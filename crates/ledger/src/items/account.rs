@@ -8,6 +8,8 @@ use crate::{Amount, Date, Side, Sides, Source, StatementHeader};
 
 /// With `books` or `bank`, nothing is clearable once the posted day is older than this.
 pub(super) const MAX_POSTED_AGE_DAYS: i32 = 14;
+/// The most days between an announcement and the day on which the source has its money.
+pub(super) const MAX_TRANSFER_DAYS: i32 = 5;
 /// An invoice's window opens once this many days after its issue date are posted, which shows prompt payments.
 const MIN_POSTED_DAYS: i32 = 3;
 /// It closes this many days before the due date, when the debtor's payment run may take it.
@@ -66,6 +68,11 @@ impl Account {
     /// Returns the posted day of the last statement of `issuer`.
     pub fn get_statement_day(&self, issuer: Side) -> Option<Date> {
         self.statements[issuer].map(|header| header.posted_through)
+    }
+
+    /// Returns whether the account has only typed payments, and no attestation that could end a pending credit.
+    pub fn never_posts_days(&self) -> bool {
+        self.source == Source::Typed && self.posted_through.is_none()
     }
 
     /// Returns the first day on which the posted day is too old.

@@ -30,7 +30,7 @@ impl Allocator<'_> {
             |&id: &ItemId| self.find_item(creditor, id).is_some_and(|item| item.get_limits().pending > Amount::ZERO);
         let may_record_debit = is_payment
             && self.items.find_account(creditor).is_some_and(|account| {
-                account.source == Source::Typed && account.pending_counts[creditor.get_opposite()] > 0
+                account.never_posts_days() && account.pending_counts[creditor.get_opposite()] > 0
             })
             && !self.author.is_scan_quota_used(self.booked_at.get_date())
             && target.invoices.iter().any(is_pending);

@@ -160,9 +160,16 @@ impl Item {
         if limits.is_unconfirmed || is_late { (self.ceiling - self.remainder).max(Amount::ZERO) } else { Amount::ZERO }
     }
 
-    /// Returns by how much the debtor's holds exceed the remainder. That debt may have moved to another invoice.
+    /// Returns what the debtor's holds take from the account's other invoices. A disputed debt may have moved to a new
+    /// number, and an announced transfer pays another invoice if this one is not owed.
     pub(super) fn get_excess_hold(&self) -> Amount {
-        (self.sum_shares(|hold| !hold.reason.is_of_creditor()) - self.remainder).max(Amount::ZERO)
+        if self.shares.is_empty() {
+            return Amount::ZERO;
+        }
+        let unheld = Self { shares: Vec::new(), is_unapproved: false, ..self.clone() };
+        let announced_excess =
+            self.sum_shares(|hold| hold.reason == HoldReason::Payment) - unheld.sum_parts_from(Cause::PendingCredit);
+        (self.sum_shares(|hold| !hold.reason.is_of_creditor()) - self.remainder).max(announced_excess).max(Amount::ZERO)
     }
 
     /// Lowers the remainder by a payment or a set-off, and the bounds with it.

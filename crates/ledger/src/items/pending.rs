@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::account::MAX_POSTED_AGE_DAYS;
+use super::account::{MAX_POSTED_AGE_DAYS, MAX_TRANSFER_DAYS};
 use super::{Allocator, HoldId, ItemEvent, ItemId, Position, Queue, Row, SavedInvoice, take_amount};
-use crate::{Amount, CreditOrigin, HoldReason, PendingCredit, Side, Source};
+use crate::{Amount, CreditOrigin, Date, HoldReason, PendingCredit, Side, Source};
 
 /// An open pending credit or question.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +76,25 @@ impl Allocator<'_> {
         }
     }
 
+    /// Counts the entry's announcement of `amount` in full against each of its `invoices`, until its day is posted. Its
+    /// shares fill them in order, which is wrong if a payment that the source lacks has paid a part of the first ones.
+    pub fn spread_announcement(&mut self, hold: HoldId, amount: Amount, invoices: &[ItemId]) {
+        let (creditor, mut names) = (hold.get_creditor(), Vec::new());
+        for &id in invoices.iter().filter(|_| invoices.len() > 1) {
+            let item = self.find_item(creditor, id).filter(|item| item.get_free_amount() > Amount::ZERO);
+            let rest = item.map_or(Amount::ZERO, |item| amount - item.sum_shares(|other| other == hold));
+            if rest > Amount::ZERO && self.items.get_posted_day(creditor).is_some() {
+                self.change_named_amount(creditor, Position::from_invoice(id), Some(id), rest);
+                names.push((Position::from_invoice(id), rest));
+            }
+        }
+        if !names.is_empty() {
+            let position =
+                Position { rank: self.booked_at.get_date().add_days(MAX_TRANSFER_DAYS).0, sequence: hold.sequence };
+            self.items.changes.write_row((Queue::Announced(creditor), position), Some(Row::Announced(names)));
+        }
+    }
+
     /// Returns the open record of the entry `sequence`, whose document is `credit`.
     pub fn find_pending_record(&self, creditor: Side, sequence: u64, credit: &PendingCredit) -> Option<PendingRecord> {
         let position = Position { rank: credit.day.0, sequence };
@@ -112,6 +131,13 @@ impl Allocator<'_> {
         }
         self.items.get_account_mut(creditor).review_date = None;
         self.review_records(Queue::Pending(creditor), |_| true);
+        let (queue, posted_day) = (Queue::Announced(creditor), self.items.get_posted_day(creditor));
+        while let Some((position, Row::Announced(names))) = self.load_row(queue, 0)
+            && Some(Date(position.rank)) <= posted_day
+        {
+            self.items.changes.write_row((queue, position), None);
+            names.into_iter().for_each(|(name, amount)| self.change_named_amount(creditor, name, None, -amount));
+        }
     }
 
     /// Evaluates the account of `creditor` again, in an entry that posts no day.
@@ -160,9 +186,7 @@ impl Allocator<'_> {
             let (amount, day) = (shares.iter().map(|(_, amount)| *amount).sum(), allocator.booked_at.get_date());
             let credit =
                 PendingCredit { amount, day, invoices: Vec::new(), origin: CreditOrigin::DerivedHold, text: None };
-            // A row has no number, so these names get positions that no number has.
-            let names =
-                shares.iter().map(|(id, _)| (Position { rank: -1, sequence: id.sequence }, Amount::ZERO)).collect();
+            let names = shares.iter().map(|(id, _)| (Position::from_invoice(*id), Amount::ZERO)).collect();
             let ids: Vec<_> = shares.iter().map(|(id, _)| Some(*id)).collect();
             allocator
                 .insert_record(&PendingRecord { sequence, creditor, number, credit, is_question: false, names }, &ids);
@@ -173,7 +197,7 @@ impl Allocator<'_> {
         let (PendingCredit { day, origin, .. }, today) = (&record.credit, self.booked_at.get_date());
         let account = self.items.get_account_mut(record.creditor);
         // The creditor of a typed account need never post a day.
-        let expiry_date = (*origin == CreditOrigin::OwnDebit && account.source == Source::Typed)
+        let expiry_date = (*origin == CreditOrigin::OwnDebit && account.never_posts_days())
             .then(|| day.add_days(MAX_POSTED_AGE_DAYS + 1));
         if Some(*day) > account.posted_through && expiry_date.is_none_or(|date| today < date) {
             return expiry_date.into_iter().for_each(|date| account.schedule_review(date));

@@ -2,11 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use super::account::MAX_TRANSFER_DAYS;
 use super::{Allocator, HoldId, Item, ItemEvent, Position, Queue, Row};
 use crate::{Amount, Date, Exclusion, HoldReason, Side, Source};
-
-/// The most days between an announcement and the day on which the source has its money.
-const MAX_TRANSFER_DAYS: i32 = 5;
 
 impl Allocator<'_> {
     /// Changes the source of the account of `creditor`. Its invoices must then be evaluated.

@@ -49,6 +49,8 @@ pub enum Queue {
     Stated(Side, ItemList),
     /// The numbers that earlier releases have not imported, by year and hash.
     Verdicts(Side),
+    /// The announcements that count against the rest of their invoices too, by the day that ends that.
+    Announced(Side),
 }
 
 impl Queue {
@@ -80,6 +82,7 @@ impl Queue {
             Self::Stated(creditor, ItemList::Receivables) => (13, creditor),
             Self::Stated(creditor, ItemList::Payables) => (14, creditor),
             Self::Verdicts(creditor) => (15, creditor),
+            Self::Announced(creditor) => (16, creditor),
         };
         kind * 2 + creditor as u8
     }
@@ -102,6 +105,11 @@ impl Position {
 
     pub(super) fn from_sequence(sequence: u64) -> Self {
         Self { rank: 0, sequence }
+    }
+
+    /// Returns a position in [`Queue::Named`] for an invoice whose number is not at hand. No number has it.
+    pub(super) fn from_invoice(id: ItemId) -> Self {
+        Self { rank: -1, sequence: id.sequence }
     }
 
     /// Returns 93 bits of a hash that the spellings of an invoice `number` share. The rank is not negative.
@@ -136,6 +144,8 @@ pub enum Row {
     Stated(StatedRow),
     /// Why an earlier release has not imported an invoice.
     Verdict(Exclusion),
+    /// What an announcement has added to rows of [`Queue::Named`].
+    Announced(Vec<(Position, Amount)>),
 }
 
 impl Row {

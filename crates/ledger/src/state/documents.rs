@@ -306,7 +306,11 @@ impl DocumentRules<'_> {
             None => self.check_hold(hold, amount, &plan)?,
         }
         let number = &self.document.number;
-        self.get_allocator().add_hold(hold, number, plan);
+        let mut allocator = self.get_allocator();
+        allocator.add_hold(hold, number, plan);
+        if reason == HoldReason::Payment {
+            allocator.spread_announcement(hold, amount, &invoices);
+        }
         Ok(())
     }
 

@@ -222,10 +222,15 @@ fn assert_rows_explain_state(state: &TrustlineState, store: &Store) {
         assert!(clearable <= items.iter().map(Item::get_clearable_amount).sum());
         assert!(clearable <= (net_claims[creditor] - pending_amount).max(Amount::ZERO));
         assert!(items.iter().all(|item| item.get_clearable_amount() <= item.ceiling.min(item.get_free_amount())));
-        assert!(!records.is_empty() || items.iter().all(|item| item.get_limits().pending == Amount::ZERO));
+        let is_announced =
+            !state.items.changes.read_rows(Queue::Announced(creditor), Position::MIN, 1, &read_stored).is_empty();
+        assert!(
+            is_announced || !records.is_empty() || items.iter().all(|item| item.get_limits().pending == Amount::ZERO)
+        );
         let DebtBreakdown { debt, clearable, causes } = state.explain_debt(debtor, state.booked_at);
         assert_eq!(debt, clearable + causes.iter().map(|(_, amount)| *amount).sum());
-        let is_due = state.get_set_off_time().is_some_and(|time| time <= state.booked_at);
+        let is_due = state.get_set_off_time().is_some_and(|time| time <= state.booked_at)
+            || state.get_provisional_amount(creditor) + state.get_reserved_amount(debtor) > Amount::ZERO;
         assert!(is_due || causes.iter().all(|(cause, _)| *cause != Cause::AwaitsSetOff), "{causes:?}");
     }
     assert_eq!(net_claims[SELLER] - net_claims[BUYER], state.get_debt(BUYER) + state.get_over_limit_amount(BUYER));
@@ -299,7 +304,13 @@ proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, max_shrink_iters: 20_000, ..ProptestConfig::default() })]
 
     #[test]
-    fn random_entries_keep_the_invariants(steps in prop::collection::vec(draw_step(), 3..400), old_count in 0..60usize) {
+    fn random_entries_keep_the_invariants(mut steps in prop::collection::vec(draw_step(), 3..400), old_count in 0..60usize, omitted_kinds: [u64; 2], is_slow: bool) {
+        // A run without most kinds of documents, or within a few days, reaches other states than one with all of them.
+        let omitted_kinds = if is_slow { omitted_kinds[0] | omitted_kinds[1] } else { omitted_kinds[0] & omitted_kinds[1] };
+        for step in &mut steps {
+            step.kind = if (3..28).contains(&step.kind) && omitted_kinds >> step.kind & 1 == 1 { 28 + step.kind % 12 } else { step.kind };
+            step.hours /= if is_slow { 11 } else { 1 };
+        }
         run_steps(&steps, old_count);
     }
 }

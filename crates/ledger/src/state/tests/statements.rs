@@ -128,6 +128,19 @@ fn announcement_lasts_until_the_source_has_its_money() {
 }
 
 #[test]
+fn announcement_may_pay_any_of_its_invoices_or_another_one() {
+    let mut log = create_books_log();
+    log.issue_valid(BUYER, build_hold(450, HoldReason::Payment, &["A", "B"]));
+    assert_eq!(log.list_causes(), [(Cause::Held, 450), (Cause::PendingCredit, 400)]);
+    log.set_day(105);
+    log.issue_statement(build_header(105), &[("B", 450)]).unwrap();
+    assert_eq!(log.get_debt(), [450; 2]);
+    log.import_invoice("C", 70, 106, false).unwrap();
+    log.issue_valid(BUYER, build_hold(70, HoldReason::Payment, &["C"]));
+    assert_eq!(log.get_debt(), [520, 380]);
+}
+
+#[test]
 fn excess_over_a_limit_waits_outside_the_balance() {
     let mut log = create_books_log();
     log.import_invoice("C", 300, 80, true).unwrap();
