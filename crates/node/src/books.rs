@@ -1,6 +1,5 @@
 //! When the books catch up: before each read, and in the background once their file exists.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::{Arc, Mutex, Once};
@@ -13,12 +12,11 @@ use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::{DocumentKey, DocumentKind, DocumentRecord};
 use sinbrook_protocol::lift::{AwaitedEdge, Split};
 use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord};
-use sinbrook_protocol::{LinkId, PublicKey};
+use sinbrook_protocol::{LinkId, PublicKey, Time};
 
 use crate::config::ConfigError;
 use crate::contacts::{ContactBook, Contacts};
 use crate::engine::EngineHandle;
-use crate::entry_counts::EntryCounts;
 use crate::store::{Reader, StoreError};
 
 /// How long commits accumulate before the background task applies them.
@@ -36,7 +34,6 @@ pub(crate) struct Books {
     data_directory: Box<Path>,
     engine: EngineHandle,
     contacts: Arc<ContactBook>,
-    pub entry_counts: EntryCounts,
     /// Held from the snapshot of an export until it is recorded, so that the next export sees that record.
     pub export_lock: Mutex<()>,
     background_start: Once,
@@ -56,11 +53,10 @@ impl Books {
             data_directory: data_directory.into(),
             engine,
             contacts,
-            entry_counts: EntryCounts::load(data_directory),
             export_lock: Mutex::new(()),
             background_start: Once::new(),
         });
-        if books.projection.has_file() || books.entry_counts.has_initial_counts() {
+        if books.projection.has_file() {
             books.start_following();
         }
         books
@@ -72,23 +68,28 @@ impl Books {
         ledger: &Reader,
         query: impl Fn(&Snapshot) -> Result<T, ReportError>,
     ) -> Result<T, ReportError> {
-        match self.run_link_query(ledger, None, &query) {
-            Err(error) if error.needs_rebuild() => self.run_link_query(ledger, None, query),
+        self.start_following();
+        let run_once = || {
+            let mut snapshot = self.catch_up(ledger)?;
+            Trustline::set_account_codes(&mut snapshot.trustlines, &self.contacts.get().account_codes);
+            query(&snapshot).inspect_err(|error| self.projection.discard_if_damaged(&snapshot, error))
+        };
+        match run_once() {
+            Err(error) if error.needs_rebuild() => run_once(),
             result => result,
         }
     }
 
-    /// Runs a `query` once that reads only the receivables of `links`, unless that is `None`.
-    pub fn run_link_query<T>(
-        self: &Arc<Self>,
-        ledger: &Reader,
-        links: Option<&BTreeSet<LinkId>>,
-        query: impl FnOnce(&Snapshot) -> Result<T, ReportError>,
-    ) -> Result<T, ReportError> {
-        self.start_following();
-        let (mut snapshot, contacts) = (self.projection.catch_up(ledger, links)?, self.contacts.get());
-        Trustline::set_account_codes(&mut snapshot.trustlines, &contacts.account_codes);
-        query(&snapshot).inspect_err(|error| self.projection.discard_if_damaged(&snapshot, error))
+    fn catch_up(&self, ledger: &Reader) -> Result<Snapshot, ReportError> {
+        let contacts = self.contacts.get();
+        let write_offs = contacts.write_offs.iter().map(|(id, write_off)| (*id, write_off.written_off_at));
+        let blocks = contacts.peer_keys.iter().filter_map(|(id, keys)| {
+            let block =
+                keys.block.as_ref().filter(|block| keys.approved_key.is_none_or(|key| key == block.signing_key));
+            Some((*id, block?.blocked_at))
+        });
+        let departures = blocks.chain(write_offs).map(|(id, time)| (id, Time(time.as_microsecond())));
+        self.projection.catch_up(ledger, &departures.collect())
     }
 
     /// See [`Projection::sync_commits`].
@@ -119,22 +120,16 @@ impl Books {
             (contacts.export_times, contacts.export_closings) = Default::default();
             Ok(())
         };
-        self.contacts.update(replace_exports).await
-    }
-
-    /// Records the length of each log, which the next run cannot derive.
-    pub async fn save_entry_counts(self: &Arc<Self>) {
-        let (books, counts) = (self.clone(), self.engine.read(EntryCounts::collect_counts).await);
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || books.entry_counts.save(counts)).await {
-            tracing::warn!("cannot record the lengths of the logs: {error}");
-        }
+        self.contacts.update::<_, ConfigError>(replace_exports).await?;
+        self.engine.store_decisions().await;
+        Ok(())
     }
 
     fn start_following(self: &Arc<Self>) {
         self.background_start.call_once(|| drop(tokio::spawn(self.clone().follow_commits())));
     }
 
-    /// Keeps the entry counts and any books close to the ledger, so that a read has little to apply.
+    /// Keeps any books close to the ledger, so that a read has little to apply.
     /// It sleeps while nothing is committed.
     async fn follow_commits(self: Arc<Self>) {
         let (mut commits, mut document_commits) = (self.engine.watch_commits(), self.engine.watch_document_commits());
@@ -147,13 +142,12 @@ impl Books {
             commits.mark_unchanged();
             document_commits.mark_unchanged();
             let books = self.clone();
-            let catch_up = move || books.projection.catch_up(&Reader::open(&books.data_directory)?, None).map(drop);
+            let catch_up = move || books.catch_up(&Reader::open(&books.data_directory)?).map(drop);
             if self.projection.has_file()
                 && let Ok(Err(error)) = tokio::task::spawn_blocking(catch_up).await
             {
                 tracing::warn!("the books cannot catch up: {error}");
             }
-            self.save_entry_counts().await;
         }
     }
 

@@ -15,6 +15,8 @@ mod keys;
 mod listing;
 mod log_writer;
 mod page;
+mod payments;
+mod recovery;
 mod report;
 mod run;
 mod scenario;
@@ -66,11 +68,15 @@ enum Command {
     #[command(flatten)]
     Documents(documents::Command),
     #[command(flatten)]
+    Payments(payments::Command),
+    #[command(flatten)]
     Report(report::Command),
     #[command(flatten)]
     Backup(backup::Command),
     #[command(flatten)]
     Keys(keys::Command),
+    #[command(flatten)]
+    Recovery(recovery::Command),
     /// Print the OpenAPI document of the HTTP API
     Openapi,
     /// Print a shell completion script
@@ -95,7 +101,9 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Addresses(command) => addresses::run_command(command),
         Command::Control(command) => control::run_command(command),
         Command::Documents(command) => documents::run_command(command),
+        Command::Payments(command) => payments::run_command(command),
         Command::Keys(command) => keys::run_command(command),
+        Command::Recovery(command) => recovery::run_command(command),
         Command::Backup(command) => backup::run_command(command),
         Command::Report(command) => report::run_command(command),
         Command::Openapi => Ok(writeln!(io::stdout(), "{:#}", sinbrook_node::api::openapi::build_document())?),

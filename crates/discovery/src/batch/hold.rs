@@ -23,7 +23,7 @@ pub struct Hold {
 impl Hold {
     /// Returns the end of the hold. No batch of other firms, true or false, extends it long beyond the node's own trade.
     pub fn get_end(&self) -> Time {
-        self.network_end.min(self.document_at + MAX_IDLE_HOLD_TIME)
+        self.network_end.min(self.document_at + MAX_IDLE_HOLD_TIME * crate::tune!(IDLE, 1))
     }
 
     /// Returns the largest excess that stops at `now`.

@@ -118,7 +118,7 @@ impl BatchScheduler {
         }
         if self.get_start_time(context).is_some_and(|time| time <= now) {
             let id = context.random.random();
-            self.start_batch(context, None, id, Duration::ZERO, self.is_full_batch_due(now, FULL_BATCH_INTERVAL));
+            self.start_batch(context, None, id, Duration::ZERO, self.is_full_batch_due(now, Duration::from_secs(crate::tune!(FULL, 4000))));
         }
     }
 
@@ -175,5 +175,5 @@ impl BatchScheduler {
 
 /// Limits `period` to the range for the size of the network. A batch costs little in a small one.
 fn clamp_period(context: &Context, period: Duration) -> Duration {
-    period.clamp(MIN_PERIOD, if context.planner.is_small_network() { MAX_FULL_PERIOD } else { MAX_PERIOD })
+    period.clamp(MIN_PERIOD, if context.planner.is_small_network() { MAX_FULL_PERIOD } else { MAX_PERIOD.mul_f64(crate::tune!(PER, 1.0)) })
 }

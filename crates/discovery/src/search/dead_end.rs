@@ -82,6 +82,7 @@ impl Search {
     /// Closes the payables of a lasting dead end. Reopening has no such delay, and overtakes a false dead end.
     pub(super) fn report_dead_end(&mut self, context: &mut Context) {
         while self.links.is_dead_end()
+            && (crate::tune!(PRO, 1) == 1 || context.now >= context.hold.network_end)
             && let Some(link) = self.links.find_open_payable()
         {
             self.dead_end_since.get_or_insert(context.now);

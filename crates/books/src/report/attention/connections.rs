@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use jiff::SignedDuration;
 use sinbrook_protocol::Time;
+use sinbrook_protocol::ledger::LEDGER_VERSIONS;
 
 use super::{AttentionItem, AttentionKind, Collector, DUPLICATE_MAX_AGE};
 use crate::calendar::to_timestamp;
@@ -32,25 +33,43 @@ impl Collector<'_> {
             );
             add_problem(AttentionKind::LogConflict, message);
         }
-        if status.lost_entry_count > 0 {
-            let message = format!(
-                "Both you and {name} have lost entries of your log: {} or more. Issue the missing documents again.",
-                status.lost_entry_count
-            );
+        if let Some(count) = status.lost_entry_count {
+            let message = match count {
+                0 => format!(
+                    "Both you and {name} have lost your disks, so your log lacks any entries after the last recovery \
+                     record or backup. Compare it with your accounts, and issue the missing documents again."
+                ),
+                _ => format!(
+                    "Your log with {name} lacks {count} or more entries that {name} has signed and has not returned. Issue \
+                     the missing documents again."
+                ),
+            };
             add_problem(AttentionKind::LostEntries, message);
         }
     }
 
     pub(super) fn add_other_version(&mut self, trustline: &Trustline, status: &LinkStatus) {
-        if status.has_other_version {
-            let message = format!(
-                "The node of {} has another version of loop detection, so no new set-off around a loop uses this \
-                 trustline. Invoices continue. The older of the two nodes must be upgraded.",
-                trustline.get_peer_label()
-            );
-            let item = AttentionItem::new(AttentionKind::OtherVersion, trustline, None, message);
-            self.add_item(trustline.link.0.into(), item);
-        }
+        let (name, record) = (trustline.get_peer_label(), &trustline.record);
+        let message = if record.ledger_version < *LEDGER_VERSIONS.end()
+            && record.state.is_open()
+            && status.has_caught_up
+        {
+            format!(
+                "The node of {name} has an earlier release. Invoices and payments continue, but nothing is set off on \
+                 this trustline until that firm upgrades."
+            )
+        } else if status.has_other_version {
+            format!(
+                "The node of {name} has another version of loop detection, so no new set-off around a loop uses this \
+                 trustline. Invoices continue. The older of the two nodes must be upgraded."
+            )
+        } else {
+            return;
+        };
+        self.add_item(
+            trustline.link.0.into(),
+            AttentionItem::new(AttentionKind::OtherVersion, trustline, None, message),
+        );
     }
 
     pub(super) fn add_wrong_clock(&mut self, trustline: &Trustline, status: &LinkStatus, now: Time) {

@@ -23,9 +23,10 @@ use crate::calendar::to_timestamp;
 /// How long a duplicate node stays in the list after it was last seen.
 const DUPLICATE_MAX_AGE: Duration = Duration::from_hours(24);
 
-const RESTORED_MESSAGE: &str = "This node was restored, so clearing is off and earlier queued documents wait. Import the \
-    bank statements since the backup again. Repeat your later write-offs, blocks, withdrawals and settings, and check \
-    which set-offs you have exported already. Then confirm by setting clearing to on or off.";
+const RESTORED_MESSAGE: &str = "This node has lost data, so it sets nothing off, and earlier queued documents wait. It \
+    resumes by itself once the partners that hold its recovery record have answered. If they cannot, repeat your later \
+    write-offs, blocks, withdrawals and settings, and check which set-offs you have exported already. Then confirm by \
+    setting clearing to on or off.";
 
 const DEFAULT_MAX_AGE_DAYS: u16 = 30;
 
@@ -71,6 +72,14 @@ pub enum AttentionKind {
     WithdrawnDocumentSaved,
     /// The upgrade from release 0.1.0 ends an announcement whose invoices are paid or set off.
     UncoveredAnnouncement,
+    /// A bank transfer needs a decision.
+    OpenTransfer,
+    /// A statement of the creditor has raised open amounts, which are not set off until this firm approves them.
+    IncreaseAwaitsApproval,
+    /// Receivables are out of clearing until this firm imports a current file. The item concerns all trustlines.
+    OutdatedSource,
+    /// A debtor has paid more than its invoices, and no set-off returns that.
+    Overpayment,
     /// A debt exceeds its limit.
     OverLimit,
     /// A set-off has not finished.
@@ -79,7 +88,7 @@ pub enum AttentionKind {
     Held,
     /// A firm that was written off is connected.
     WrittenOffPeerOnline,
-    /// The peer's node has another version of loop detection, so no new set-off uses the trustline.
+    /// One of the two nodes must be upgraded before a new set-off uses the trustline.
     OtherVersion,
     /// The clock of one of the two nodes is or was wrong, which misdates entries or delays set-offs.
     WrongClock,
@@ -194,15 +203,18 @@ pub fn list_attention(
         collector.add_other_version(trustline, status);
         collector.add_uncovered_announcements(ledger, trustline, oldest_time)?;
         Side::ALL.into_iter().for_each(|debtor| collector.add_debt(trustline, debtor));
+        Side::ALL.into_iter().for_each(|creditor| collector.add_account(trustline, creditor));
         collector.add_reservations(trustlines, trustline, status, now);
         // A write-off ends the warnings about that firm's absence and debt, but not those about money or lost records.
         use AttentionKind::*;
         let is_hidden = |kind| {
-            let is_kept = matches!(kind, DuplicateNode | LogConflict | LostEntries | DeadlineNear);
+            let is_kept =
+                matches!(kind, DuplicateNode | LogConflict | LostEntries | DeadlineNear | OpenTransfer | Overpayment);
             status.is_written_off && !is_kept && kind != WrittenOffPeerOnline
         };
         collector.rows.extract_if(row_count.., |(_, item)| is_hidden(item.kind)).for_each(drop);
     }
+    collector.add_outdated_source(trustlines, statuses, now);
     collector.add_single_relays(trustlines, statuses);
     collector.rows.sort_by_key(|(key, _)| *key);
     Ok(build_page(collector.rows, limit))

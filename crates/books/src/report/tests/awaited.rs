@@ -14,7 +14,7 @@ use crate::report::awaited::list_awaited_set_offs;
 use crate::report::journal::write_journal;
 use crate::report::{Absence, LedgerReader, LinkStatus, Period, Trustline};
 
-fn describe_attention(network: &Network, ledger: &MemoryLedger, status: LinkStatus) -> Vec<String> {
+pub(super) fn describe_attention(network: &Network, ledger: &MemoryLedger, status: LinkStatus) -> Vec<String> {
     let own_key = network.firms[0].identity.get_public_key();
     let (trustlines, filter) =
         (Trustline::from_records(own_key, ledger.read_trustlines().unwrap()), AttentionFilter::default());
@@ -123,7 +123,7 @@ fn write_off_hides_no_damage_of_the_log() {
     let network = Network::new(&["Mill", "Bakery"]);
     let absent = LinkStatus { is_written_off: true, is_offline: true, ..LinkStatus::default() };
     let absence = Some(Absence { since: jiff::Timestamp::UNIX_EPOCH, cause: "it is off".into() });
-    let status = LinkStatus { has_log_conflict: true, lost_entry_count: 1, absence, ..absent };
+    let status = LinkStatus { has_log_conflict: true, lost_entry_count: Some(1), absence, ..absent };
     let expected = ["log_conflict Bakery null", "lost_entries Bakery null"];
     assert_eq!(describe_attention(&network, &network.build_ledger(0), status), expected);
 }
