@@ -12,23 +12,15 @@ pub struct Hold {
     /// Until the hold ends, walks skip pending amounts below the first, and old excess stops up to the second.
     pub min_amount: Amount,
     pub max_stopped_excess: Amount,
-    /// When the hold ends at the nodes that have a recent document.
-    pub network_end: Time,
-    /// The time of the node's last document, or of its start.
-    pub document_at: Time,
+    pub end: Time,
     /// After the hold, `min_amount` halves at this interval, so that large loops go first.
     pub half_life: Duration,
 }
 
 impl Hold {
-    /// Returns the end of the hold. No batch of other firms, true or false, extends it long beyond the node's own trade.
-    pub fn get_end(&self) -> Time {
-        self.network_end.min(self.document_at + MAX_IDLE_HOLD_TIME * crate::tune!(IDLE, 1))
-    }
-
     /// Returns the largest excess that stops at `now`.
     pub fn get_max_stopped_excess(&self, now: Time) -> Amount {
-        if now < self.get_end() { self.max_stopped_excess } else { Amount::ZERO }
+        if now < self.end { self.max_stopped_excess } else { Amount::ZERO }
     }
 
     /// Returns the least pending amount that a walk takes at `now`.
@@ -38,10 +30,10 @@ impl Hold {
 
     /// Returns the next time after `now` at which [`Hold::get_min_amount`] falls.
     pub fn get_halving_time(&self, now: Time) -> Time {
-        self.get_end() + self.half_life * (self.count_halvings(now) + 1)
+        self.end + self.half_life * (self.count_halvings(now) + 1)
     }
 
     fn count_halvings(&self, now: Time) -> u32 {
-        (now - self.get_end()).as_nanos().checked_div(self.half_life.as_nanos()).unwrap_or(0).min(63) as u32
+        (now - self.end).as_nanos().checked_div(self.half_life.as_nanos()).unwrap_or(0).min(63) as u32
     }
 }

@@ -12,10 +12,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::RngExt;
+use rand::seq::IteratorRandom;
 use sinbrook_ledger::{Debts, LinkId, Time};
 
 use crate::config::*;
-use crate::{Batch, Context, DiscoveryMessage, Period};
+use crate::{Batch, BatchKind, Context, DiscoveryMessage, Period};
 use estimates::Estimator;
 pub use hold::Hold;
 use overlay::Overlay;
@@ -30,6 +31,11 @@ pub struct BatchScheduler {
     period: Duration,
     /// The start of the last full batch, or of the first batch that the node knows of.
     full_started_at: Option<Time>,
+    /// The time of the node's last document, and until when small amounts do not wait because the network is idle.
+    document_at: Time,
+    idle_end: Time,
+    /// The last time at which a link has come up, and with it debt that can wait.
+    link_up_at: Time,
     /// The ids of the last batches that the node has joined. A flood could otherwise circulate on a slow loop forever.
     joined_ids: VecDeque<u32>,
     /// The earliest time at which the node starts a batch, by when a new neighbour has adopted its level.
@@ -42,18 +48,18 @@ impl BatchScheduler {
     /// Takes the `debts` of `link` after a document, before the planner does.
     pub fn handle_document(&mut self, context: &mut Context, link: LinkId, debts: Debts) {
         if self.estimator.record_document(context.planner.get_debts(link), debts) {
-            context.hold.document_at = context.now;
+            self.document_at = context.now;
         }
     }
 
     /// Takes a `link` that has come up, before the planner takes its debts.
     pub fn handle_link_up(&mut self, context: &mut Context, link: LinkId) {
         self.overlay.handle_link_change(context.now, link);
+        self.link_up_at = context.now;
         if !context.planner.has_deferred_debt() {
             self.ready_at = context.now + 2 * LINK_UP_DELAY;
         }
         if context.planner.is_starting(context.now) {
-            context.hold.document_at = context.now;
             self.backlog_at.get_or_insert(context.now + LINK_UP_DELAY);
         }
     }
@@ -97,11 +103,31 @@ impl BatchScheduler {
     pub fn handle_batch(&mut self, context: &mut Context, link: LinkId, batch: Batch) {
         context.planner.size_sketch &= batch.size_sketch;
         self.estimator.merge_estimates(link, batch.estimates);
-        // Concurrent starters can disagree on whether their batch is full.
-        let is_full = batch.is_full && self.is_full_batch_due(context.now, MIN_FULL_BATCH_INTERVAL);
-        let is_due = self.started_at.is_none_or(|time| time + self.period / 2 <= context.now);
-        if is_full || (is_due && !self.joined_ids.contains(&batch.id)) {
-            self.start_batch(context, Some(link), batch.id, Duration::from_millis(batch.period_ms.into()), is_full);
+        let is_due = |time: Option<Time>| time.is_none_or(|time| time + self.period / 2 <= context.now);
+        // Concurrent starters can disagree on the kind, so a node can join one batch twice.
+        let is_new = match batch.kind {
+            BatchKind::Partial => is_due(self.started_at),
+            BatchKind::Full => is_due(self.full_started_at),
+            BatchKind::Idle => self.idle_end <= context.now,
+        };
+        if is_new && !self.joined_ids.contains(&batch.id) {
+            self.start_batch(context, Some(link), batch);
+        }
+    }
+
+    /// Passes on an idle check that has passed `hop_count` idle nodes, or floods its result.
+    ///
+    /// False batches would make small amounts wait after trade has ended. One node has too few documents to notice that end.
+    pub fn handle_idle_check(&mut self, context: &mut Context, hop_count: u8) {
+        let now = context.now;
+        if now - self.document_at < IDLE_TIMES.start || now < self.idle_end || context.hold.end <= now {
+            return;
+        }
+        if hop_count >= IDLE_NODE_COUNT {
+            let id = context.random.random();
+            self.start_batch(context, None, Batch { id, kind: BatchKind::Idle, ..Batch::default() });
+        } else if let Some(link) = context.planner.iter_links().choose(&mut context.random) {
+            context.send_message(link, DiscoveryMessage::IdleCheck { hop_count: hop_count + 1 });
         }
     }
 
@@ -117,8 +143,9 @@ impl BatchScheduler {
             context.delay_walks(Duration::MAX);
         }
         if self.get_start_time(context).is_some_and(|time| time <= now) {
-            let id = context.random.random();
-            self.start_batch(context, None, id, Duration::ZERO, self.is_full_batch_due(now, Duration::from_secs(crate::tune!(FULL, 4000))));
+            let is_full = self.full_started_at.is_some_and(|time| time + Duration::from_secs(crate::tune!(FULL, 4000)) <= now);
+            let (id, kind) = (context.random.random(), if is_full { BatchKind::Full } else { BatchKind::Partial });
+            self.start_batch(context, None, Batch { id, kind, ..Batch::default() });
         }
     }
 
@@ -138,28 +165,33 @@ impl BatchScheduler {
         context.planner.has_deferred_debt().then_some(time)
     }
 
-    fn is_full_batch_due(&self, now: Time, interval: Duration) -> bool {
-        self.full_started_at.is_some_and(|time| time + interval <= now)
-    }
-
-    /// Admits the deferred debt, and floods the batch `id` on the overlay except for `source`.
-    fn start_batch(&mut self, context: &mut Context, source: Option<LinkId>, id: u32, period: Duration, is_full: bool) {
+    /// Admits the deferred debt, and floods `batch` with the node's own values on the overlay except for `source`.
+    fn start_batch(&mut self, context: &mut Context, source: Option<LinkId>, batch: Batch) {
         let now = context.now;
         let idle_time = self.started_at.map_or(Duration::MAX, |time| now - (time + self.period));
         let own_period = self.period.mul_f64(2.0 * (-idle_time.div_duration_f64(PERIOD_HALF_LIFE)).exp2());
-        (self.started_at, self.period) = (Some(now), clamp_period(context, own_period.max(period)));
-        if is_full || self.period <= MAX_FULL_PERIOD || self.full_started_at.is_none() {
+        let period = own_period.max(Duration::from_millis(batch.period_ms.into()));
+        (self.started_at, self.period) = (Some(now), clamp_period(context, period));
+        if batch.kind != BatchKind::Partial || self.period <= MAX_FULL_PERIOD || self.full_started_at.is_none() {
             self.full_started_at = Some(now);
         }
         self.joined_ids.truncate(MAX_JOINED_ID_COUNT - 1);
-        self.joined_ids.push_front(id);
+        self.joined_ids.push_front(batch.id);
         self.estimator.update_estimates();
-        self.start_hold(context, now);
+        if self.idle_end <= now {
+            self.start_hold(context, now);
+        }
+        if batch.kind == BatchKind::Idle {
+            self.idle_end = now + IDLE_BATCH_DURATION;
+        }
         context.planner.start_batch(now);
         context.delay_walks(self.period / 4);
         let (period_ms, estimates) = (self.period.as_millis() as u32, self.estimator.get_estimates());
-        let batch = Batch { id, period_ms, is_full, estimates, size_sketch: context.planner.size_sketch };
+        let batch = Batch { period_ms, estimates, size_sketch: context.planner.size_sketch, ..batch };
         self.overlay.flood_message(context, source, &DiscoveryMessage::Batch(batch));
+        if [self.document_at, self.link_up_at].into_iter().any(|time| IDLE_TIMES.contains(&(now - time))) {
+            self.handle_idle_check(context, 0);
+        }
     }
 
     /// Makes small amounts wait after the batch that has `started_at` this time, unless that is full.
@@ -168,7 +200,7 @@ impl BatchScheduler {
         let is_full = self.full_started_at >= Some(started_at);
         let hold = &mut context.hold;
         (hold.min_amount, hold.max_stopped_excess) = self.estimator.compute_thresholds();
-        hold.network_end = started_at + if is_full { Duration::ZERO } else { HOLD_TIME.mul_f64(context.period_scale) };
+        hold.end = started_at + if is_full { Duration::ZERO } else { HOLD_TIME.mul_f64(context.period_scale) };
         hold.half_life = Duration::from_millis(HOLD_HALF_LIFE.mul_f64(context.period_scale).as_millis() as u64);
     }
 }

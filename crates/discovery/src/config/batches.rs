@@ -1,5 +1,6 @@
 //! The constants of batches and of the wait for small amounts. `journal/correctable-lifts.md` has what each rule gains.
 
+use std::ops::Range;
 use std::time::Duration;
 
 /// A node subscribes to the floods of this many random neighbours, which connects almost any graph.
@@ -12,14 +13,16 @@ pub const PERIOD_HALF_LIFE: Duration = Duration::from_secs(10);
 pub const MAX_JOINED_ID_COUNT: usize = 128;
 /// A batch is *full*, so that small amounts do not wait, up to this period. It is also the longest of a small network.
 pub const MAX_FULL_PERIOD: Duration = Duration::from_secs(2);
-/// A node starts a full batch at the first interval, and accepts a neighbour's at the second.
+/// The interval of full batches at longer periods.
 pub const FULL_BATCH_INTERVAL: Duration = Duration::from_secs(4000);
-pub const MIN_FULL_BATCH_INTERVAL: Duration = Duration::from_secs(600);
 /// Small amounts wait this long after a batch, and their threshold then has this half-life. Both shrink with the period.
 pub const HOLD_TIME: Duration = Duration::from_secs(70);
 pub const HOLD_HALF_LIFE: Duration = Duration::from_secs(2);
-/// They wait at most this long after the node's own last document, which leaves a third of the promised 600 s.
-pub const MAX_IDLE_HOLD_TIME: Duration = Duration::from_secs(400);
+/// A node is *idle* from the start of this range after its last document, and sends an idle check with each batch within it.
+pub const IDLE_TIMES: Range<Duration> = Duration::from_secs(200)..Duration::from_secs(330);
+/// After a check has passed this many idle nodes, small amounts do not wait for this time.
+pub const IDLE_NODE_COUNT: u8 = 64;
+pub const IDLE_BATCH_DURATION: Duration = Duration::from_secs(400);
 /// An amount is *small* below this share of the median invoice.
 pub const SMALL_AMOUNT_SHARE: f64 = 0.4;
 /// The number of its last documents from which a node computes its median and its share of invoices near their limits.

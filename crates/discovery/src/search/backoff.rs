@@ -53,8 +53,10 @@ impl Search {
     }
 
     /// Takes `link` out of the plan, so that the loops through its faulty peer are planned anew.
+    #[track_caller]
     pub fn exclude_link(&mut self, context: &mut Context, link: LinkId) {
         if !self.is_link_excluded(link) {
+            context.planner.dump(context.now, &format!("EXCL {}", std::panic::Location::caller()));
             let count = self.backoff.doubling_counts.entry(link).or_default();
             self.backoff.exclusions.insert((context.now + EXCLUSION_TIME * (1 << *count), link));
             *count = (*count + 1).min(MAX_EXCLUSION_DOUBLING_COUNT);

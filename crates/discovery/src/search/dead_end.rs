@@ -43,7 +43,7 @@ impl DeadEnds {
 
 /// Returns the time until which honest dead ends are normal.
 fn get_honest_end(context: &Context) -> Time {
-    context.hold.network_end.max(context.planner.get_negligible_end()).max(context.risen_at)
+    context.hold.end.max(context.planner.get_negligible_end()).max(context.risen_at)
 }
 
 impl Search {
@@ -82,7 +82,6 @@ impl Search {
     /// Closes the payables of a lasting dead end. Reopening has no such delay, and overtakes a false dead end.
     pub(super) fn report_dead_end(&mut self, context: &mut Context) {
         while self.links.is_dead_end()
-            && (crate::tune!(PRO, 1) == 1 || context.now >= context.hold.network_end)
             && let Some(link) = self.links.find_open_payable()
         {
             self.dead_end_since.get_or_insert(context.now);

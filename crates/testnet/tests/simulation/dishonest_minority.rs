@@ -10,7 +10,7 @@ use rand::rngs::Xoshiro256PlusPlus as Random;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::discovery::{DiscoveryMessage, Hint, Magnitude, PlanSize, RouteId};
+use sinbrook_protocol::discovery::{BatchKind, DiscoveryMessage, Hint, Magnitude, PlanSize, RouteId};
 use sinbrook_testnet::generate::{GenerateOptions, Shape, generate_workload};
 use sinbrook_testnet::report::compute_percent;
 use sinbrook_testnet::simulator::{Direction, Fault, FaultKind, Options, Simulation, build_invoice, load_workload};
@@ -290,6 +290,7 @@ define_drop_tests! {
     dropped_discards: Trade, "discard";
     dropped_reports: Backlog, "report";
     dropped_releases: Backlog, "release";
+    dropped_idle_checks: Trade, "idle_check";
     dropped_batches: Trade, "batch";
 }
 
@@ -344,7 +345,10 @@ define_forgery_tests! {
     forged_batch_id: Trade, Batch(batch) => batch.id = value as u32;
     forged_batch_period: Trade, Batch(batch) => batch.period_ms = value as u32;
     forged_batch_size_sketch: Trade, Batch(batch) => batch.size_sketch = value as u128;
-    only_full_batches: Trade, Batch(batch) => batch.is_full = true;
+    only_full_batches: Trade, Batch(batch) => batch.kind = BatchKind::Full;
+    only_idle_batches: Trade, Batch(batch) => batch.kind = BatchKind::Idle;
+    only_partial_batches: Trade, Batch(batch) => batch.kind = BatchKind::Partial;
+    forged_idle_check: Trade, IdleCheck { hop_count } => *hop_count = value as u8;
     forged_median: Trade, Batch(batch) => batch.estimates.median = Some(Magnitude(value as u16));
     highest_median: Trade, Batch(batch) => batch.estimates.median = Some(Magnitude::MAX);
     highest_near_limit_share: Trade, Batch(batch) => batch.estimates.near_limit_percent = u8::MAX;
