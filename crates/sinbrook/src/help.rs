@@ -8,7 +8,7 @@ const GROUPS: [(&str, &str); 9] = [
     ("Run a node", "init run page status attention"),
     ("Connect firms", "invite accept invitations revoke accounts addresses dial connections"),
     ("Trustlines", "trustlines trustline limit account close reopen write-off"),
-    ("Invoices", "import invoice credit-note approve dispute release outbox withdraw refusals dismiss"),
+    ("Invoices", "source import exclude invoice credit-note approve dispute release outbox withdraw refusals dismiss"),
     ("Bank payments", "announce-payment confirm-payment bank-statement posted-through transfers resolve-transfer"),
     ("Clearing", "clearing set-off finalize default-set-off consent cleared signed-total add-totals splits"),
     ("Books", "invoices documents adjustments history holds notices changes statement export exports journal verify"),

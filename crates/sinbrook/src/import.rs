@@ -1,26 +1,33 @@
 //! `sinbrook import`.
 
+mod questions;
+
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, IsTerminal, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use sinbrook_books::import::{ColumnLayout, FormatOptions, MAX_DOCUMENT_COUNT, MAX_FILE_BYTES, parse_file};
+use sinbrook_books::import::{
+    ColumnLayout, FileSide, FormatOptions, ImportError, MAX_DOCUMENT_COUNT, MAX_FILE_BYTES, parse_file,
+};
 use sinbrook_node::api::Batch;
 use sinbrook_node::api::status::Status;
-use sinbrook_node::client::Client;
+use sinbrook_node::client::{Client, ClientError};
 
 use crate::connection::ConnectionArguments;
-use crate::listing::{borrow_query, build_query, format_cell, print_table};
+use crate::listing::{borrow_query, build_query, print_table};
 
 /// The most files in one request, which keeps its URL short.
 const MAX_REQUEST_FILE_COUNT: usize = 500;
 /// The states of rows that need the user, and make the command fail.
-const UNRESOLVED_STATES: [&str; 3] = ["held", "refused", "unmatched"];
+const UNRESOLVED_STATES: [&str; 2] = ["refused", "unmatched"];
+const ITEM_COLUMNS: [&str; 8] =
+    ["row", "kind", "number", "counterparty", "amount", "currency", "issue_date", "due_date"];
 
 /// The files of a command, and how to read them. The serialized fields are query parameters.
 #[derive(clap::Args, Serialize)]
@@ -59,15 +66,27 @@ pub struct FileArguments {
 /// The arguments of `sinbrook import`. The serialized fields are query parameters.
 #[derive(clap::Args, Serialize)]
 pub struct Arguments {
-    /// The files list every open invoice of this firm: hold those that they lack
+    /// Whose debts the files list. Needed once for a file whose title or types are not understood
+    #[arg(long, value_parser = ["receivables", "payables"])]
+    side: Option<String>,
+    /// The CSV files list every open item. With the source books they overwrite the open amounts
     #[arg(long)]
     complete: bool,
-    /// The accounting program gets the set-offs in another way than by an export or a journal of this node
-    #[arg(long)]
-    set_offs_booked: bool,
-    /// End earlier imports' holds on what the files show as open
-    #[arg(long)]
-    release: bool,
+    /// Attest that all payments, credit notes and cancellations up to this day are recorded
+    #[arg(long, value_name = "DAY")]
+    posted_through: Option<Date>,
+    /// Attest that exactly the exports of set-offs that end by this day are booked. Also takes an export's number, or none
+    #[arg(long, value_name = "DAY")]
+    set_offs_through: Option<String>,
+    /// With complete payables, attest that this firm pays nothing by transfer before this day
+    #[arg(long, value_name = "DAY")]
+    next_payment_run: Option<Date>,
+    /// The customers whose invoices are factored or collected by direct debit; set-offs with them are switched off
+    #[arg(long, value_name = "none|all|NAME,...")]
+    collected_customers: Option<String>,
+    /// Ask nothing, and post the files although the preview has concerns
+    #[arg(long = "yes")]
+    confirm: bool,
     /// Numbers restart each year: a saved number with a date in another year is a new document
     #[arg(long)]
     yearly_numbers: bool,
@@ -85,69 +104,105 @@ struct Upload {
     body: Vec<u8>,
     file_sizes: Vec<String>,
     document_count: usize,
-    /// One of the files is no e-invoice.
-    has_table: bool,
 }
 
 /// Imports the files together. A malformed one fails the command before anything is posted.
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let input = &arguments.input;
-    let columns = ["row", "kind", "number", "counterparty", "amount", "currency", "issue_date", "due_date"];
-    if !input.needs_node() {
-        let read_listing =
-            |bytes: &[u8], format: &_| Ok(serde_json::to_value(parse_file(bytes, format)?.into_listing())?);
-        return input.print_reports(&input.map_files(FormatOptions::default(), read_listing)?, &columns);
+pub fn run_command(mut arguments: Arguments) -> anyhow::Result<()> {
+    let side: Option<FileSide> = serde_json::from_value(serde_json::to_value(&arguments.side)?)?;
+    if !arguments.input.needs_node() {
+        let read_listing = |bytes: &[u8], format: &FormatOptions| {
+            let file = parse_file(bytes, &FormatOptions { side, ..format.clone() })?;
+            // Without the firm's name no title is known to be harmless, but one of payables is known not to be.
+            if file.get_side() == FileSide::Payables {
+                file.check_side_confirmed()?;
+            }
+            Ok(serde_json::to_value(file.into_listing())?)
+        };
+        let input = &arguments.input;
+        return input.print_reports(&input.map_files(FormatOptions::default(), read_listing)?, &ITEM_COLUMNS);
     }
-    let client = input.connection.connect()?;
-    let post_upload = |Upload { body, file_sizes, .. }: &Upload| -> anyhow::Result<_> {
-        let query = [build_query(&arguments)?, vec![("file_sizes".into(), file_sizes.join(","))]].concat();
-        Ok(client.post_bytes::<Batch<Value>>("/v1/imports/batch", &borrow_query(&query), body)?.items)
-    };
-    // The exports go first, so that the node refuses an e-invoice that one of them shows as paid.
-    let (uploads, mut early_reports) = (build_uploads(&arguments, &client)?, BTreeMap::new());
-    let are_in_order = uploads.is_sorted_by_key(|upload| !upload.has_table);
-    for (index, upload) in uploads.iter().enumerate().filter(|(_, upload)| upload.has_table && !are_in_order) {
-        early_reports.insert(index, post_upload(upload).context("only some of the CSV files may have been processed")?);
+    let client = arguments.input.connection.connect()?;
+    let uploads = build_uploads(&arguments, side, &client)?;
+    if let [upload] = &uploads[..]
+        && io::stdin().is_terminal()
+        && !(arguments.confirm || arguments.input.dry_run)
+    {
+        questions::ask_questions(&mut arguments, &|arguments| upload.post(&client, arguments, true))?;
     }
-    let get_reports = |(index, upload)| early_reports.remove(&index).map_or_else(|| post_upload(upload), Ok);
-    input.print_results(uploads.iter().enumerate().map(get_reports), &columns)
+    // An attestation confirms the invoices, so it must follow all files.
+    let posted_through = arguments.posted_through.take();
+    let mut results = Vec::new();
+    for (upload, count) in uploads.iter().zip(1..) {
+        arguments.posted_through = posted_through.filter(|_| count == uploads.len());
+        results.push(upload.post(&client, &arguments, arguments.input.dry_run));
+        if results.last().is_some_and(Result::is_err) {
+            break;
+        }
+    }
+    arguments.input.print_results(results.into_iter(), &ITEM_COLUMNS)
+}
+
+impl Upload {
+    fn add_file(&mut self, bytes: &[u8], document_count: usize) {
+        self.body.extend(bytes);
+        self.file_sizes.push(bytes.len().to_string());
+        self.document_count += document_count;
+    }
+
+    /// Returns the node's report of each file.
+    fn post(&self, client: &Client, arguments: &Arguments, is_preview: bool) -> anyhow::Result<Vec<Value>> {
+        let mut query = build_query(arguments)?;
+        query.retain(|(name, _)| name != "dry_run");
+        query.extend([("file_sizes".into(), self.file_sizes.join(",")), ("dry_run".into(), is_preview.to_string())]);
+        match client.post_bytes::<Batch<Value>>("/v1/imports/batch", &borrow_query(&query), &self.body) {
+            Err(ClientError::Api { message, .. }) if let [path] = &arguments.input.files[..] => {
+                bail!("{}: {}", path.display(), message.trim_start_matches("file 1: "))
+            }
+            result => Ok(result?.items),
+        }
+    }
 }
 
 /// Returns the options that the node adds to those of a request.
 pub(crate) fn read_node_format(client: &Client) -> anyhow::Result<FormatOptions> {
-    let Status { currency, .. } = client.get("/v1/status", &[])?;
+    let Status { currency, name, .. } = client.get("/v1/status", &[])?;
     let confirmed_layouts = client.get("/v1/imports/layouts", &[])?;
-    Ok(FormatOptions { confirmed_layouts, default_currency: Some(currency), ..FormatOptions::default() })
+    Ok(FormatOptions {
+        confirmed_layouts,
+        default_currency: Some(currency),
+        own_name: name,
+        ..FormatOptions::default()
+    })
 }
 
-fn build_uploads(arguments: &Arguments, client: &Client) -> anyhow::Result<Vec<Upload>> {
-    let (mut uploads, mut upload) = (Vec::new(), Upload::default());
-    arguments.input.map_files(read_node_format(client)?, |bytes, format| {
-        let file = parse_file(bytes, format)?;
-        arguments.input.check_layout(&file.column_layout)?;
-        let document_count = file.count_documents().max(1);
+/// Divides the files among requests. Several files are read here first, so that a bad one stops all and is named.
+fn build_uploads(arguments: &Arguments, side: Option<FileSide>, client: &Client) -> anyhow::Result<Vec<Upload>> {
+    let (input, mut uploads, mut upload) = (&arguments.input, Vec::new(), Upload::default());
+    let mut unconfirmed_error = None;
+    input.map_files(read_node_format(client)?, |bytes, format| {
+        let mut document_count = 1;
+        if input.files.len() > 1 {
+            let file = parse_file(bytes, &FormatOptions { side, ..format.clone() })?;
+            unconfirmed_error = unconfirmed_error.take().or(file.check_confirmed().err());
+            document_count = file.count_documents().max(1);
+        }
         if upload.body.len() + bytes.len() > MAX_FILE_BYTES
             || upload.document_count + document_count > MAX_DOCUMENT_COUNT
             || upload.file_sizes.len() == MAX_REQUEST_FILE_COUNT
         {
             uploads.push(std::mem::take(&mut upload));
         }
-        upload.body.extend(bytes);
-        upload.file_sizes.push(bytes.len().to_string());
-        upload.document_count += document_count;
-        upload.has_table |= !file.is_e_invoice();
+        upload.add_file(bytes, document_count);
         Ok(())
     })?;
     ensure!(
         uploads.is_empty() || !arguments.complete,
         "--complete takes at most {MAX_REQUEST_FILE_COUNT} files with {MAX_FILE_BYTES} bytes and {MAX_DOCUMENT_COUNT} documents in all"
     );
+    if let Some(error) = unconfirmed_error.filter(|_| !uploads.is_empty() && !input.dry_run) {
+        bail!(error);
+    }
     uploads.push(upload);
-    let table_count = uploads.iter().filter(|upload| upload.has_table).count();
-    ensure!(
-        !arguments.release || [0, uploads.len()].contains(&table_count),
-        "these files need several requests, in which an e-invoice would end a hold; use --release with the CSV files alone"
-    );
     Ok(uploads)
 }
 
@@ -180,12 +235,13 @@ impl FileArguments {
     /// Returns the result of `convert` for the content of each file. An error names the file.
     pub(crate) fn map_files<T>(
         &self,
-        FormatOptions { confirmed_layouts, default_currency, .. }: FormatOptions,
+        FormatOptions { confirmed_layouts, default_currency, own_name, .. }: FormatOptions,
         mut convert: impl FnMut(&[u8], &FormatOptions) -> anyhow::Result<T>,
     ) -> anyhow::Result<Vec<T>> {
         let format = FormatOptions {
             confirmed_layouts,
             default_currency,
+            own_name,
             ..serde_json::from_value(serde_json::to_value(self)?)?
         };
         let convert_file = |path: &PathBuf| {
@@ -196,11 +252,17 @@ impl FileArguments {
 
     /// Prints `reports` and the number of rows in each state. It fails if a row needs the user.
     pub(crate) fn print_reports(&self, reports: &[Value], columns: &[&str]) -> anyhow::Result<()> {
-        let mut state_counts = BTreeMap::<&str, usize>::new();
+        let (mut state_counts, mut has_refused_account) = (BTreeMap::<&str, usize>::new(), false);
         for report in reports {
             for (list, default_state) in [("items", "read"), ("refused", "refused"), ("skipped", "skipped")] {
                 let states = get_list(report, list).iter().map(|item| item["state"].as_str().unwrap_or(default_state));
                 states.for_each(|state| *state_counts.entry(state).or_default() += 1);
+            }
+            let account_states =
+                report["summary"]["accounts"].as_array().into_iter().flatten().map(|account| &account["state"]);
+            has_refused_account |= account_states.into_iter().any(|state| state == "refused");
+            if let Some(count) = report["unlisted_row_count"].as_u64().filter(|count| *count > 0) {
+                *state_counts.entry("further rows").or_default() += count as usize;
             }
             if self.json { writeln!(io::stdout(), "{report}") } else { print_report(report, columns) }?;
         }
@@ -218,7 +280,15 @@ impl FileArguments {
         if let Err(error) = layouts.try_for_each(|layout| layout.check_confirmed()) {
             bail!("{error}\nOnce confirmed: {summary}");
         }
-        if UNRESOLVED_STATES.iter().any(|state| state_counts.contains_key(state)) {
+        if let Some(cause) = reports.iter().find_map(|report| report["side_question"].as_str()) {
+            bail!("{}\nOnce confirmed: {summary}", ImportError::UnconfirmedSide(cause.into()));
+        }
+        // With the source typed, a held row needs a payment or a credit note.
+        let is_typed = reports.iter().any(|report| report["summary"]["source"] == "typed");
+        if has_refused_account
+            || (is_typed && state_counts.contains_key("held"))
+            || UNRESOLVED_STATES.iter().any(|state| state_counts.contains_key(state))
+        {
             bail!(summary);
         }
         Ok(if self.json { Ok(()) } else { writeln!(io::stdout(), "\n{summary}") }?)
@@ -228,7 +298,7 @@ impl FileArguments {
 fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {
     let mut bytes = Vec::new();
     File::open(path)?.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
-    ensure!(bytes.len() <= MAX_FILE_BYTES, sinbrook_books::import::ImportError::TooLarge);
+    ensure!(bytes.len() <= MAX_FILE_BYTES, ImportError::TooLarge);
     Ok(bytes)
 }
 
@@ -242,16 +312,14 @@ fn print_report(report: &Value, columns: &[&str]) -> io::Result<()> {
     columns.retain(|column| {
         items.iter().any(|item| item.pointer(&format!("/{column}")).is_some_and(|value| !value.is_null()))
     });
-    print_table(items, &columns)?;
+    if !items.is_empty() {
+        print_table(items, &columns)?;
+    }
     for (heading, rows) in [("Refused", get_list(report, "refused")), ("Skipped", get_list(report, "skipped"))] {
         if !rows.is_empty() {
             writeln!(io::stdout(), "\n{heading}:")?;
             print_table(rows, &["row", "number", "counterparty", "amount", "reason"])?;
         }
-    }
-    let commands: String = items.iter().flat_map(list_settlement_commands).collect();
-    if !commands.is_empty() {
-        write!(io::stdout(), "\nTo settle a held amount, import the bank statement or run:\n{commands}")?;
     }
     if get_list(report, "columns").iter().any(|column| column["field"].is_null()) {
         writeln!(io::stdout(), "\nColumns:")?;
@@ -259,34 +327,9 @@ fn print_report(report: &Value, columns: &[&str]) -> io::Result<()> {
     } else if !get_list(report, "ignored_columns").is_empty() {
         writeln!(io::stdout(), "\nIgnored columns: {}", report["ignored_columns"])?;
     }
+    questions::print_summary(&report["summary"])?;
     get_list(report, "warnings")
         .iter()
         .filter_map(Value::as_str)
         .try_for_each(|warning| writeln!(io::stdout(), "\nWarning: {warning}"))
-}
-
-/// Returns a line for each command that may settle the held part of `item`.
-fn list_settlement_commands(item: &Value) -> Vec<String> {
-    let difference = &item["difference"];
-    if item["state"] != "held" || difference.is_null() || difference["remedy"] == "release" {
-        return Vec::new();
-    }
-    let quote_text = |text: &Value| format!("'{}'", format_cell(text).replace('\'', r"'\''"));
-    let number = quote_text(item.get("saved_number").unwrap_or(&item["number"]));
-    // A number that starts with a hyphen would be read as an option.
-    let credit_note_number = item.get("credit_note_number").map(quote_text).filter(|text| !text.starts_with("'-"));
-    let (trustline, amount) = (format_cell(&item["trustline_id"]), format_cell(&difference["amount"]));
-    let commands = [
-        ("payment", "confirm-payment", "REFERENCE --unannounced --amount"),
-        ("credit_note", "credit-note", credit_note_number.as_deref().unwrap_or("NUMBER")),
-    ];
-    let condition =
-        if difference["remedy"] == "document_unless_set_off" { "  # unless it is a booked set-off" } else { "" };
-    // An accounting program also shows an invoice as paid if a credit note was applied to it.
-    (commands.into_iter())
-        .filter(|(kind, ..)| difference["kind"] != "credit_note" || *kind == "credit_note")
-        .map(|(_, command, rest)| {
-            format!("  sinbrook {command} {trustline} {rest} {amount} --invoice={number}{condition}\n")
-        })
-        .collect()
 }

@@ -21,6 +21,7 @@ mod report;
 mod run;
 mod scenario;
 mod simulate;
+mod source;
 mod suite;
 mod testnet;
 mod trustlines;
@@ -50,8 +51,10 @@ enum Command {
     Run(run::Arguments),
     /// Print a link that opens the node's web page
     Page(page::Arguments),
-    /// Post the new invoices and credit notes of CSV, XML or PDF files, and hold those that are no longer open
+    /// Post the invoices of CSV, XML or PDF files, or state the open amounts by a complete export
     Import(import::Arguments),
+    #[command(flatten)]
+    Source(source::Command),
     /// Generate workloads and run them on real node processes
     #[command(subcommand)]
     Testnet(testnet::Command),
@@ -94,6 +97,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Init(arguments) => init::run_command(arguments),
         Command::Page(arguments) => page::run_command(arguments),
         Command::Import(arguments) => import::run_command(arguments),
+        Command::Source(command) => source::run_command(command),
         Command::Run(arguments) => run::run_command(arguments),
         Command::Simulate(arguments) => simulate::run_command(arguments),
         Command::Invitations(command) => invitations::run_command(command),

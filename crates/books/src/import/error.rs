@@ -1,5 +1,7 @@
 //! The limits of an import, and why a file is refused as a whole.
 
+use jiff::civil::Date;
+
 use crate::table::TableError;
 
 /// The largest file that is read.
@@ -53,6 +55,25 @@ pub enum ImportError {
          --side receivables if it lists what customers owe to this firm, or with --side payables"
     )]
     UnconfirmedSide(String),
+    /// A complete export lacks its attestation. These are the proposed day and export.
+    #[error(
+        "nothing is posted, because a complete export needs its attestation: the day up to which all payments, credit \
+         notes and cancellations are in it, and the last export of set-offs that is booked; if that is true, repeat \
+         the import with --posted-through {0} --set-offs-through {1}"
+    )]
+    MissingAttestation(Date, String),
+    /// The owner has not confirmed this concern, and that many further ones.
+    #[error("nothing is posted, because {0}{rest}; if the files are right, repeat the import with --yes", rest = describe_further_concerns(*.1))]
+    Concerns(String, usize),
+    /// A row of a complete export does not prove what is open.
+    #[error("nothing is posted, because a complete export must state each open amount: {0}")]
+    AmbiguousExport(String),
+    /// The first day is attested for a complete export, and the second was for the last one.
+    #[error("nothing is posted, because posted_through {0} is before that of the last complete export, {1}")]
+    OlderExport(Date, Date),
+    /// The node's ledger cannot be read.
+    #[error("{0}")]
+    Ledger(String),
     /// A CSV row is malformed or ambiguous.
     #[error(transparent)]
     Table(#[from] TableError),
@@ -68,6 +89,10 @@ pub enum ImportError {
     /// The file is a ZIP archive, as spreadsheet workbooks are.
     #[error("the file is a spreadsheet workbook or a ZIP archive; save it as CSV UTF-8, or unpack it")]
     Archive,
+}
+
+fn describe_further_concerns(count: usize) -> String {
+    if count == 0 { String::new() } else { format!(" (a preview lists {count} more such concerns)") }
 }
 
 /// Fails if `count` documents are too many for one import.

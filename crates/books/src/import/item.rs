@@ -6,6 +6,7 @@ use std::fmt;
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::Exclusion;
 use utoipa::ToSchema;
 
 use super::error::ImportError;
@@ -27,7 +28,7 @@ pub enum ItemKind {
 }
 
 /// Which of this firm's two accounts with each counterparty a file lists.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum FileSide {
     /// What customers owe to this firm.
@@ -57,6 +58,22 @@ pub(super) enum Closure {
     Void,
     /// A corrected invoice, which may replace it or add to it.
     Corrected,
+}
+
+/// Why the money of a document may move without a transfer by the customer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ItemExclusion {
+    /// `assigned`, `collected` or `other`.
+    #[schema(value_type = String)]
+    pub cause: Exclusion,
+    /// The field that shows it, for people.
+    pub reason: String,
+}
+
+impl ItemExclusion {
+    pub(super) fn new(cause: Exclusion, reason: String) -> Box<Self> {
+        Box::new(Self { cause, reason })
+    }
 }
 
 /// A document as a file states it.
@@ -94,7 +111,7 @@ pub struct ImportItem {
     pub invoice: Option<String>,
     /// Why its money may move without a transfer by the customer. That keeps an invoice out of clearing.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub exclusion: Option<String>,
+    pub exclusion: Option<Box<ItemExclusion>>,
     /// The numbers of the invoices that a credit note corrects, if it has several. The share of each is unknown.
     #[serde(skip)]
     pub(super) shared_invoices: Vec<String>,
@@ -139,7 +156,7 @@ pub struct ParsedFile {
     pub(super) items: Vec<ImportItem>,
     /// Customers' payments that no open amount in the file accounts for.
     pub(super) payments: Vec<ImportItem>,
-    /// The receipts of an audit trail that are allocated in full. Only their totals are not zero.
+    /// The payments that are applied to invoices in full. Only their totals are not zero.
     pub(super) allocated_payments: Vec<ImportItem>,
     pub(super) skipped: Vec<SkippedItem>,
     /// How its columns were read.
@@ -247,6 +264,11 @@ impl ParsedFile {
     /// Returns the side that it lists, or most likely lists while that needs confirmation.
     pub fn get_side(&self) -> FileSide {
         self.side.side
+    }
+
+    /// Fails if one of its columns or its side needs confirmation.
+    pub fn check_confirmed(&self) -> Result<(), ImportError> {
+        self.column_layout.check_confirmed().and_then(|()| self.check_side_confirmed())
     }
 
     /// Fails if its side needs confirmation.

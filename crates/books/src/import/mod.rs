@@ -1,6 +1,7 @@
 //! Reads the files that accounting programs and banks export, and turns them into documents.
 //!
-//! [`parse_file`] and [`bank::parse_statement`] need no node. `docs/import.md` is the manual.
+//! [`parse_file`] and [`bank::parse_statement`] need no node, and [`plan::plan_import`] changes nothing.
+//! `docs/import.md` is the manual.
 
 pub mod bank;
 mod cells;
@@ -16,6 +17,7 @@ pub mod limits;
 pub mod matching;
 mod notes;
 mod outcome;
+pub mod plan;
 mod vocabulary;
 mod xml;
 
@@ -25,7 +27,7 @@ pub use error::{ImportError, MAX_DOCUMENT_COUNT, MAX_FILE_BYTES, check_document_
 pub use field::Layout;
 pub use format::{ConfirmedLayouts, FormatOptions};
 pub use invoices::parse_file;
-pub use item::{FileListing, FileSide, ImportItem, ItemKind, ParsedFile, SkippedItem};
+pub use item::{FileListing, FileSide, ImportItem, ItemExclusion, ItemKind, ParsedFile, SkippedItem};
 pub use layout::ColumnLayout;
 pub(crate) use notes::pay_restored_parts;
 pub use notes::{LegacyNotes, find_note_text};

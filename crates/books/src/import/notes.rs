@@ -4,8 +4,8 @@
 
 use std::collections::{HashMap, HashSet};
 
-use jiff::civil::Date;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody};
 
@@ -23,8 +23,10 @@ const EXCLUDING_CAUSES: [char; 3] = ['d', 'm', 'p'];
 enum Note {
     /// The invoice that restores the debt of a returned payment, an invoice that this had paid, and how much of it.
     Restores(String, String, Amount),
+    /// An invoice that was posted without the amount of a credit note, and the number and the amount of that.
+    Includes(IgnoredAny, String, IgnoredAny),
     /// The date of an import, and a word for each invoice that it has skipped: the cause, then the hash of the number.
-    Skipped(#[expect(dead_code, reason = "the stored form has it")] Date, String),
+    Skipped(IgnoredAny, String),
 }
 
 /// What the notes of one creditor say.
@@ -33,6 +35,8 @@ pub struct LegacyNotes {
     /// The original invoices and their amounts, by the number of the invoice that restores their debt.
     pub restored_parts: HashMap<String, Vec<(String, Amount)>>,
     excluded_number_hashes: HashSet<String>,
+    /// The number keys of the credit notes that posted invoices are net of.
+    deducted_credit_notes: HashSet<String>,
 }
 
 /// Returns the JSON text of `document`, if it is a note.
@@ -43,8 +47,14 @@ pub fn find_note_text(document: &Document) -> Option<&str> {
 impl LegacyNotes {
     /// Reads the notes among `documents`.
     pub fn from_documents<'a>(documents: impl IntoIterator<Item = &'a Document>) -> Self {
+        let notes = documents.into_iter().filter(|document| find_note_text(document).is_some());
+        Self::from_numbers(notes.map(|document| &*document.number))
+    }
+
+    /// Reads the notes among the `numbers` of one firm's changes of terms.
+    pub fn from_numbers<'a>(numbers: impl Iterator<Item = &'a str>) -> Self {
         let mut notes = Self::default();
-        for text in documents.into_iter().filter_map(find_note_text) {
+        for text in numbers.filter_map(|number| number.strip_prefix(NOTE_PREFIX)) {
             match serde_json::from_str(text) {
                 Ok(Note::Restores(restoring, original, amount)) => {
                     notes.restored_parts.entry(restoring).or_default().push((original, amount));
@@ -55,10 +65,16 @@ impl LegacyNotes {
                         .filter_map(|word| word.strip_prefix(EXCLUDING_CAUSES)?.get(..NUMBER_HASH_BYTES));
                     notes.excluded_number_hashes.extend(hashes.map(String::from));
                 }
+                Ok(Note::Includes(_, number, _)) => drop(notes.deducted_credit_notes.insert(get_number_key(&number))),
                 Err(_) => {}
             }
         }
         notes
+    }
+
+    /// Returns whether an import has posted an invoice net of the credit note with `number`.
+    pub fn has_deducted(&self, number: &str) -> bool {
+        self.deducted_credit_notes.contains(&get_number_key(number))
     }
 
     /// Returns whether an import has skipped the invoice with `number` as assigned or collected.

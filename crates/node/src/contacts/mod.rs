@@ -47,6 +47,9 @@ pub struct Contacts {
     pub bank_from: Option<jiff::civil::Date>,
     /// With the source `bank`, the latest day that an import has posted.
     pub bank_posted_through: Option<jiff::civil::Date>,
+    /// An import has named the customers that are factored or collected by direct debit.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_collection_answer: bool,
     /// The exports of set-offs for the accounting system, by number.
     pub set_off_exports: BTreeMap<u32, SetOffExport>,
     /// What releases up to 0.4.0 recorded about their exports. The next export converts it.

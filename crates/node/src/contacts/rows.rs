@@ -61,6 +61,7 @@ impl Contacts {
             source,
             bank_from,
             bank_posted_through,
+            has_collection_answer,
             set_off_exports,
             export_times,
             export_closings,

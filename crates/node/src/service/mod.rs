@@ -13,10 +13,12 @@ mod bank;
 mod credits;
 mod documents;
 mod error;
+mod imports;
 mod links;
 mod receipt;
 pub mod requests;
 mod set_off_exports;
+mod sources;
 mod submission;
 mod transfers;
 
@@ -29,6 +31,7 @@ pub use error::{ErrorCode, ServiceError};
 pub(crate) use links::LinkFinder;
 pub use receipt::{QueueReason, Receipt, RequestEffect, SaveState};
 pub use sinbrook_books::payments::AccountView;
+pub use sources::{ExclusionRequest, SourceRequest, SourceStatus};
 pub use submission::PlanGuard;
 use tokio::sync::{Mutex, Semaphore};
 pub use transfers::{ResolutionRequest, TransferFilter};
@@ -66,7 +69,7 @@ impl Service {
         endpoint: Arc<Endpoint>,
         links: LinkFinder,
     ) -> Arc<Self> {
-        Arc::new(Self {
+        let service = Arc::new(Self {
             engine,
             config,
             data_directory,
@@ -76,7 +79,9 @@ impl Service {
             links,
             plan_lock: Arc::default(),
             blocking_tasks: Arc::new(Semaphore::new(MAX_BLOCKING_TASKS.min(get_file_task_count() / 2))),
-        })
+        });
+        service.follow_source();
+        service
     }
 
     /// Runs `task` on another thread, once fewer than [`MAX_BLOCKING_TASKS`] others are running.

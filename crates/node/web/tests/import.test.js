@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { startFirm, startPair } from "./firm.js";
+import { startFirm, startPair, startWithInvoice, TODAY } from "./firm.js";
 import { waitUntil } from "./node.js";
 
 const HEADER = "counterparty,number,amount,status";
@@ -67,9 +67,13 @@ test("holds an invoice that the next export shows as paid, and records that paym
   await mill.chooseFiles({ "a.csv": [HEADER, "B-1,M-1,100.00,paid", "B-1,M-2,30.00,open"] });
   await mill.clickButton("Post 2 documents");
   await mill.getRow("Result", /M-1.*Held/).waitFor();
-  assert.equal((await mill.node.getTrustline(id)).peer.clearable, "30.00");
+  assert.equal((await mill.node.getTrustline(id)).peer.clearable, "0.00");
 
-  await mill.sendDocument("Record payment", { "Bank reference": "T-1" }, mill.getRow("Result", /M-1.*Held/));
+  await mill.sendDocument(
+    "Record payment",
+    { "Bank reference": "T-1", Amount: "100" },
+    mill.getRow("Result", /M-1.*Held/),
+  );
   await mill.getRow("Preview", /M-1.*Skipped/).waitFor();
   assert.equal((await mill.node.getTrustline(id)).balance, "30.00");
 });
@@ -90,66 +94,67 @@ test("posts nothing until the unknown columns are confirmed, and asks only once"
   await mill.chooseFiles({ "b.csv": [header, "B-1,M-2,30.00,5.00,South"] });
   await mill.clickButton("Post 1 document");
   await mill.waitForText(".totals", "Saved 1 row, 25.00");
-  assert.equal((await mill.node.getTrustline(id)).balance, "85.00");
+  assert.equal((await mill.node.getTrustline(id)).balance, "130.00");
 });
 
-test("holds what a complete export lacks, and releases it when a later one lists it", async () => {
-  const { mill, id } = await startPair();
-  await mill.node.issueDocument(id, "invoice", "M-1", { amount: "100" });
+test("proposes the attestation of a complete export, and previews the balances that it sets", async () => {
+  const { mill, id } = await startWithInvoice();
   await mill.openSection("Import");
+  await mill.clickButton("Change source");
+  await mill.page.getByRole("dialog").getByLabel("Source").selectOption("books");
+  await mill.submitDialog({}, "Save");
+  await mill.waitForText("section", "Books: complete exports");
   await mill.page.getByLabel("The export lists all open invoices").check();
-  await mill.chooseFiles({ "a.csv": [HEADER, "B-1,M-2,30.00,open"] });
-  await mill.clickButton("Post 2 documents");
-  await mill.getRow("Result", /M-1.*Held/).waitFor();
+  await mill.chooseFiles({ "a.csv": ["counterparty,number,amount", "B-1,M-2,30.00", "Farm,F-1,5.00"] });
+  const preview = mill.getCard("Preview");
+  assert.ok((await preview.getByLabel("Payments recorded up to").inputValue()) < TODAY);
+  assert.equal(await mill.page.getByRole("button", { name: /^Post/ }).count(), 0);
+  await preview.getByLabel("Payments recorded up to").fill(TODAY);
+  await preview.getByLabel("Factored or direct debit customers").fill("none");
+  await mill.clickButton("Confirm attestation");
+  await mill.getRow("Balances", /Bakery1,000\.0030\.00/).waitFor();
+  await mill.clickButton("Post");
+  await mill.getRow("Balances", /Bakery.*Saved/).waitFor();
+  assert.equal((await mill.node.getTrustline(id)).balance, "30.00");
 
-  await mill.chooseFiles({ "b.csv": [HEADER, "B-1,M-1,100.00,open", "B-1,M-2,30.00,open"] });
-  await mill.getRow("Preview", /M-1.*choose “Release earlier holds”/).waitFor();
-  await mill.clickButton("Release earlier holds");
-  await mill.clickButton("Post 1 document");
-  await mill.getCard("Result").waitFor();
-  assert.equal((await mill.node.getTrustline(id)).peer.clearable, "130.00");
+  await mill.chooseFiles({ "b.csv": ["counterparty,number,amount", "Baker Street,M-2,30.00"] });
+  await preview.getByLabel("Payments recorded up to").fill(TODAY);
+  await mill.clickButton("Confirm attestation");
+  await mill.waitForText(".warning-message", /No row is of "Bakery"/);
+  await mill.page.getByLabel("The files are right").check();
+  await mill.clickButton("Continue");
+  await mill.clickButton("Post");
+  await mill.getRow("Balances", /Bakery30\.000\.00Saved/).waitFor();
 });
 
-/** Starts a mill with two invoices, and opens its bank statement form. */
-async function startBankImport() {
-  const { mill, id } = await startPair();
-  await mill.node.issueDocument(id, "invoice", "M-1001", { amount: "100" });
-  await mill.node.issueDocument(id, "invoice", "M-1002", { amount: "20" });
+test("asks once for the side of a list of payables, which lowers only what is clearable", async () => {
+  const { bakery, id } = await startWithInvoice();
+  const buildFile = (/** @type {string} */ amount) => [
+    "Bills Payable",
+    "Name,Number,Open Amount",
+    `Mill,M-1,${amount}`,
+  ];
+  await bakery.previewFiles("Invoices", { "a.csv": buildFile("600.00") });
+  await bakery.page.getByLabel("The file lists").selectOption("payables");
+  await bakery.clickButton("Confirm side");
+  await bakery.clickButton("Post 1 document");
+  await bakery.getRow("Result", /M-1.*Held/).waitFor();
+  const { balance, own } = await bakery.node.getTrustline(id);
+  assert.deepEqual([balance, own.clearable], ["-1000.00", "600.00"]);
+  await bakery.chooseFiles({ "b.csv": buildFile("500.00") });
+  await bakery.getRow("Preview", /M-1.*Would hold/).waitFor();
+});
+
+test("excludes an invoice and releases it", async () => {
+  const { mill, id } = await startWithInvoice();
   await mill.openSection("Import");
-  await mill.selectTab("Bank statement");
-  return { mill, id };
-}
-
-test("records the matching credits of a bank statement with their value date", async () => {
-  const { mill } = await startBankImport();
-  await mill.chooseFiles({
-    "bank.csv": [
-      "value_date,counterparty,amount,reference",
-      "2026-03-02,Bakery,100.00,Invoice M-1001",
-      "2026-03-02,Bakery,8.00,Thanks",
-    ],
-  });
-  await mill.clickButton("Record 1 payment");
-  await mill.waitForText(".totals", "Saved 1 row, 100.00");
-  await mill.sendDocument("Record payment", {}, mill.getRow("Result", /Thanks.*Unmatched/));
-  await mill.waitForText(".totals", "Already saved 2 rows, 108.00");
-
-  await mill.openSection("Documents");
-  await mill.getRow("Saved documents", /M-1001.*Paid/).waitFor();
-  await mill.selectTab("Payments");
-  await mill.getRow("Saved documents", /2026-03-02.*100\.00/).waitFor();
-  await mill.getRow("Saved documents", /2026-03-02.*8\.00/).waitFor();
-});
-
-test("holds the invoice of an unmatched credit until its payment is recorded", async () => {
-  const { mill, id } = await startBankImport();
-  await mill.chooseFiles({
-    "bank.csv": ["value_date,counterparty,amount,reference", "2026-03-02,Bakery,25.00,M-1002"],
-  });
-  await mill.clickButton("Hold these invoices");
-  await mill.sendDocument("Record payment", {}, mill.getRow("Result", /M-1002.*Unmatched/));
-  await mill.waitForText(".totals", "Already saved 1 row, 25.00");
-  assert.equal((await mill.node.getTrustline(id)).peer.clearable, "95.00");
+  for (const [action, expected] of Object.entries({ exclude: "0.00", release: "1000.00" })) {
+    await mill.clickButton("Exclude or release invoices");
+    await mill.page.getByLabel("Action").selectOption(action);
+    await mill.page.getByRole("option", { name: /Bakery/ }).waitFor({ state: "attached" });
+    await mill.submitDialog({ Invoices: "m-1" }, "Send");
+    await waitUntil("the ledger has it", async () => (await mill.node.getTrustline(id)).peer.clearable === expected);
+  }
 });
 
 test("previews 50 invitations, and hands them over in one file", async () => {

@@ -21,9 +21,9 @@ test("adds only amounts of one currency", async () => {
 test("says what would be held until the file is posted", async () => {
   const { mill } = await startWithInvoice();
   await mill.previewFiles("Invoices", { "a.csv": ["counterparty,number,amount,status", "B-1,M-1,1000.00,paid"] });
-  assert.match(await mill.getRow("Preview", "M-1").innerText(), /Would hold.*1000\.00 would be held/s);
+  assert.match(await mill.getRow("Preview", "M-1").innerText(), /Would hold.*would be kept out/s);
   await mill.clickButton("Post 1 document");
-  await mill.getRow("Result", /Held.*1000\.00 is held/).waitFor();
+  await mill.getRow("Result", /Held.*is kept out/).waitFor();
 });
 
 test("remembers the meaning of columns if the file has nothing to post", async () => {

@@ -2,12 +2,13 @@
 
 use roxmltree::Node;
 use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::Exclusion;
 
 use super::status::find_method_exclusion;
 use super::syntax::{SYNTAXES, Syntax};
 use crate::import::columns::ColumnMapping;
 use crate::import::field::{Field, Layout};
-use crate::import::item::{Closure, FileSide, ImportItem, ItemKind, ItemStatus, ParsedFile};
+use crate::import::item::{Closure, FileSide, ImportItem, ItemExclusion, ItemKind, ItemStatus, ParsedFile};
 use crate::import::matching::is_same_firm;
 use crate::import::vocabulary::VOCABULARY;
 use crate::import::xml::{
@@ -111,7 +112,10 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
     let paid_process = find_text(root, &[syntax.process]).filter(|code| PAID_PROCESS_CODES.contains(&&**code));
     match document_type {
         DocumentType::Factored => {
-            item.exclusion = Some(format!("its type {code} says that it is assigned to a factor"))
+            item.exclusion = Some(ItemExclusion::new(
+                Exclusion::Assigned,
+                format!("its type {code} says that it is assigned to a factor"),
+            ))
         }
         DocumentType::Unknown => {
             item.status =
@@ -140,7 +144,7 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
 }
 
 /// Returns why the document may be paid, collected or refunded without a transfer by the customer.
-fn find_exclusion(root: Node, syntax: &Syntax, is_invoice: bool) -> Result<Option<String>, String> {
+fn find_exclusion(root: Node, syntax: &Syntax, is_invoice: bool) -> Result<Option<Box<ItemExclusion>>, String> {
     let (header, settlement) = (get_element(root, syntax.header)?, get_element(root, syntax.settlement)?);
     let mandate = find_text(settlement, &[syntax.mandate]).map(|_| "direct debit".into());
     let card = find_text(settlement, &[syntax.card]).map(|_| "card".into());
@@ -152,7 +156,9 @@ fn find_exclusion(root: Node, syntax: &Syntax, is_invoice: bool) -> Result<Optio
     let is_assigned = list_texts(header, syntax.note_subject).iter().any(is_assignment);
     let assignment =
         is_assigned.then(|| format!("its note with the subject {ASSIGNMENT_SUBJECT_CODE} assigns it to a factor"));
-    Ok(methods.find_map(|method| find_method_exclusion(&method)).or(assignment))
+    Ok(methods
+        .find_map(|method| find_method_exclusion(&method))
+        .or(assignment.map(|reason| ItemExclusion::new(Exclusion::Assigned, reason))))
 }
 
 /// Returns the invoices that `correction` replaces, as ones that are no longer owed as they were. Without `references`,

@@ -1,6 +1,7 @@
 //! Turns one row of a CSV file into a document.
 
 use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::Exclusion;
 
 use super::amounts::{AmountReader, RowAmounts, list_converted_columns};
 use super::bank_layout::check_no_bank_statement;
@@ -13,7 +14,7 @@ use crate::import::cells::CellReader;
 use crate::import::columns::ColumnMapping;
 use crate::import::error::ImportError;
 use crate::import::field::{Field, Layout};
-use crate::import::item::{Closure, FileSide, ImportItem, ItemKind, ItemStatus, SkippedItem};
+use crate::import::item::{Closure, FileSide, ImportItem, ItemExclusion, ItemKind, ItemStatus, SkippedItem};
 use crate::import::matching::MAX_JOB_DEPTH;
 use crate::import::vocabulary::{RowStatus, RowType, VOCABULARY, fold_word};
 use crate::table::{Column, Row, TableError, is_blank, to_nfc};
@@ -136,7 +137,7 @@ impl<'a> RowReader<'a> {
         let mut item = self.read_item(row, &amounts)?;
         if is_payment {
             item.amount = self.amounts.get_unapplied_amount(&self.cells, row, &amounts, status);
-            let is_allocated = self.layout == Layout::Sage && !item.has_open_amount && status == RowStatus::Paid;
+            let is_allocated = status <= RowStatus::Paid && item.total.is_some_and(|total| total != Amount::ZERO);
             return if item.amount > Amount::ZERO || is_allocated {
                 Ok(RowContent::Payment(item))
             } else {
@@ -167,7 +168,7 @@ impl<'a> RowReader<'a> {
         let ambiguity = self.find_ambiguity(row, &item, &amounts, status, &cause);
         let is_credit = item.kind == ItemKind::CreditNote || item.amount < Amount::ZERO;
         item.exclusion = (status == RowStatus::Excluded)
-            .then(|| cause.clone())
+            .then(|| ItemExclusion::new(Exclusion::Other, cause.clone()))
             .or_else(|| find_exclusion(&self.cells, row, is_credit));
         item.status = resolve_status(status, cause, ambiguity);
         Ok(RowContent::Document(item))
@@ -374,7 +375,7 @@ impl<'a> RowReader<'a> {
                 Some(format!("{status_cause}, but no column has the open or the paid amount"))
             }
             _ if item.kind == ItemKind::CreditNote || item.amount < Amount::ZERO => None,
-            _ => find_text_ambiguity(&self.cells, row).or_else(|| self.headings.find_ambiguity(item)),
+            _ => find_text_ambiguity(&self.cells, self.layout, row).or_else(|| self.headings.find_ambiguity(item)),
         }
     }
 
@@ -404,7 +405,7 @@ impl<'a> RowReader<'a> {
         let is_reduction = amount < Amount::ZERO || (amount == Amount::ZERO && paid != Amount::ZERO);
         let reduction =
             is_reduction.then(|| format!("row {} below it has no number, and may lower its amount", row.number));
-        reduction.or_else(|| find_text_ambiguity(&self.cells, row))
+        reduction.or_else(|| find_text_ambiguity(&self.cells, self.layout, row))
     }
 
     /// A line is proven by its quantity and price, and has no open amount of its own.

@@ -1,10 +1,13 @@
 //! Finds what, besides its amounts, says that a row is not plainly owed. Only whole cells count, never free text.
 
+use sinbrook_protocol::ledger::Exclusion;
+
 use super::amounts::AmountReader;
 use crate::import::cells::CellReader;
 use crate::import::columns::parse_numeric_flag;
-use crate::import::field::Field;
-use crate::import::vocabulary::{RowStatus, RowType, VOCABULARY};
+use crate::import::field::{Field, Layout};
+use crate::import::item::ItemExclusion;
+use crate::import::vocabulary::{RowStatus, RowType, VOCABULARY, remove_markup};
 use crate::table::{Column, Row, is_blank, to_nfc};
 
 /// A shorter word in a note is more likely a code than a type.
@@ -38,12 +41,18 @@ pub(super) fn read_status(cells: &CellReader, amounts: &AmountReader, row: &Row)
 }
 
 /// Returns why `row` may be no open invoice: a note is a status or a type, and the file has no column for that.
-pub(super) fn find_text_ambiguity(cells: &CellReader, row: &Row) -> Option<String> {
+pub(super) fn find_text_ambiguity(cells: &CellReader, layout: Layout, row: &Row) -> Option<String> {
     let is_relevant = |column: &Column| {
         let text = row.get_text(*column);
         // A word such as `VOID` may be added to the number.
+        let text = remove_markup(text);
+        // Sage writes `Deleted SI` or `Cancel - see tran 45` into the details of a transaction.
+        let mut outer_words = text.split_whitespace().take(1).chain(text.split_whitespace().next_back());
+        if layout == Layout::Sage && outer_words.any(|word| VOCABULARY.get_status(word) == RowStatus::Cancelled) {
+            return true;
+        }
         let last_word = text.rsplit_once(' ').map(|(_, word)| word);
-        let text = if cells.find_field(*column) == Some(Field::Number) { last_word.unwrap_or_default() } else { text };
+        let text = if cells.find_field(*column) == Some(Field::Number) { last_word.unwrap_or_default() } else { &text };
         let is_other_type = || VOCABULARY.find_type(text).is_some_and(|row_type| row_type != RowType::Invoice);
         let is_closed = || !text.contains(char::is_numeric) && VOCABULARY.get_status(text) >= RowStatus::Paid;
         (!cells.has_field(Field::Kind) && text.len() >= MIN_KEYWORD_LETTERS && is_other_type())
@@ -54,7 +63,7 @@ pub(super) fn find_text_ambiguity(cells: &CellReader, row: &Row) -> Option<Strin
 }
 
 /// Returns why the money of `row` may move without a transfer by the customer: its means or its terms of payment.
-pub(super) fn find_exclusion(cells: &CellReader, row: &Row, is_credit: bool) -> Option<String> {
+pub(super) fn find_exclusion(cells: &CellReader, row: &Row, is_credit: bool) -> Option<Box<ItemExclusion>> {
     let words = &VOCABULARY.words;
     let method =
         cells.find_text(row, Field::PaymentMethod).filter(|text| !(is_credit && words.offset_methods.contains(text)));
@@ -63,14 +72,15 @@ pub(super) fn find_exclusion(cells: &CellReader, row: &Row, is_credit: bool) -> 
             cells.list_columns(Field::Note).filter(|column| !is_credit && words.terms_columns.contains(column.name));
         let terms = columns
             .find_map(|column| Some(row.get_text(column)).filter(|text| words.collection_terms.has_phrase_of(text)))?;
-        Some(format!("its terms of payment are {terms:?}"))
+        Some(ItemExclusion::new(Exclusion::Collected, format!("its terms of payment are {terms:?}")))
     })
 }
 
 /// Returns why a document with the means of payment `method` could be paid a second time after a set-off.
-pub(super) fn find_method_exclusion(method: &str) -> Option<String> {
-    (!VOCABULARY.words.customer_initiated.contains(method))
-        .then(|| format!("its means of payment {method:?} is no bank transfer"))
+pub(super) fn find_method_exclusion(method: &str) -> Option<Box<ItemExclusion>> {
+    (!VOCABULARY.words.customer_initiated.contains(method)).then(|| {
+        ItemExclusion::new(Exclusion::Collected, format!("its means of payment {method:?} is no bank transfer"))
+    })
 }
 
 pub(super) fn read_flag(text: &str, if_set: RowStatus, if_unset: RowStatus) -> RowStatus {

@@ -39,7 +39,8 @@ impl Collector<'_> {
         let mut add_item =
             |kind, amount, message| self.add_item(order, AttentionItem::new(kind, trustline, amount, message));
         // With the source `typed`, nothing else books a pending credit.
-        let count = if account.source == Source::Typed { account.creditor_pending_count } else { account.question_count };
+        let count =
+            if account.source == Source::Typed { account.creditor_pending_count } else { account.question_count };
         if is_creditor && count > 0 {
             let message = format!("Bank transfers of {name} that need a decision: {count}.");
             add_item(AttentionKind::OpenTransfer, None, message);

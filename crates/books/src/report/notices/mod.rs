@@ -70,7 +70,7 @@ pub(super) fn visit_notice_rows(
 }
 
 /// Returns the number of a notice. The start of the trustline's id makes it unique among the notices of both firms.
-pub(super) fn format_notice_number(trustline: TrustlineId, ordinal: i64) -> String {
+pub(crate) fn format_notice_number(trustline: TrustlineId, ordinal: impl std::fmt::Display) -> String {
     format!("SO-{:.12}-{ordinal}", trustline.to_string())
 }
 

@@ -1,16 +1,24 @@
 //! The routes that take files of invoices.
 
+mod sources;
+
 use axum::body::Bytes;
-use axum::extract::State;
 use axum::extract::rejection::BytesRejection;
+use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use sinbrook_books::import::{ColumnLayout, ConfirmedLayouts, FormatOptions, ImportError};
+use sinbrook_books::import::plan::{ImportOptions, ImportReport};
+use sinbrook_books::import::{
+    ColumnLayout, ConfirmedLayouts, FormatOptions, ImportError, MAX_FILE_BYTES, ParsedFile, check_document_count,
+    check_shared_columns, parse_file,
+};
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{ApiError, AppState, Json};
+use super::batch::FileSizesQuery;
+use super::{ApiError, AppState, Batch, Json, Query};
 use crate::contacts::Contacts;
 
 #[derive(Deserialize, IntoParams)]
@@ -21,13 +29,82 @@ pub(super) struct PreviewQuery {
     pub dry_run: bool,
 }
 
+/// The parameters of earlier releases. Ignoring them would look like a success.
+#[derive(Deserialize, Default)]
+#[serde(default)]
+struct RemovedQuery {
+    settle: bool,
+    release: bool,
+    set_offs_booked: bool,
+}
+
+impl RemovedQuery {
+    fn check_unused(self) -> Result<(), ApiError> {
+        let message = "settle, release and set_offs_booked are removed: import a complete export with posted_through \
+                       and set_offs_through, which overwrites the open amounts";
+        if self.settle || self.release || self.set_offs_booked { Err(ApiError::bad_request(message)) } else { Ok(()) }
+    }
+}
+
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new().routes(routes!(get_layouts))
+    let router = OpenApiRouter::new().routes(routes!(post_import)).routes(routes!(post_imports));
+    router.layer(DefaultBodyLimit::max(MAX_FILE_BYTES)).routes(routes!(get_layouts)).merge(sources::build_router())
+}
+
+/// Import a CSV, UBL, CII, ZUGFeRD or Factur-X file
+///
+/// It posts the new documents, and keeps out of set-offs what the file no longer shows as open. With `complete` and the
+/// source `books`, it overwrites the open amounts on every trustline. A malformed or ambiguous file changes nothing.
+/// Otherwise each document has its own result, and a repeat is harmless.
+#[utoipa::path(post, path = "/v1/imports", tag = "documents", params(PreviewQuery, FormatOptions, ImportOptions),
+    request_body(content = String, content_type = "application/octet-stream"), responses(
+    (status = 200, body = ImportReport),
+    (status = 409, description = "`needs_confirmation`: the preview has `concerns`", body = super::ErrorBody),
+    (status = 422, description = "`invalid`, `unconfirmed_layout`, `unconfirmed_side` or `needs_attestation`", body = super::ErrorBody)))]
+async fn post_import(
+    State(state): State<AppState>,
+    Query(preview): Query<PreviewQuery>,
+    Query(format): Query<FormatOptions>,
+    Query(options): Query<ImportOptions>,
+    Query(removed): Query<RemovedQuery>,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<Response, ApiError> {
+    removed.check_unused()?;
+    let file = parse_body(&state, body, format, |bytes, format| Ok(parse_file(bytes, format)?)).await?;
+    let mut reports = state.service.import_files::<ApiError>(vec![file], options, preview.dry_run).await?;
+    // A long report would hold up the thread that serves all requests.
+    Ok(state.service.run_blocking(move || Json(reports.pop()).into_response()).await?)
+}
+
+/// Import several files as one
+///
+/// The body is the files, one after the other. They share the trustlines' limits, and `complete` applies to all of them
+/// together. A name in `columns` applies to the files that have it. The limits of size apply to their sum.
+#[utoipa::path(post, path = "/v1/imports/batch", tag = "documents",
+    params(FileSizesQuery, PreviewQuery, FormatOptions, ImportOptions),
+    request_body(content = String, content_type = "application/octet-stream"), responses(
+    (status = 200, body = Batch<ImportReport>),
+    (status = 409, description = "`needs_confirmation`: the preview has `concerns`", body = super::ErrorBody),
+    (status = 422, description = "`invalid`, `unconfirmed_layout`, `unconfirmed_side` or `needs_attestation`", body = super::ErrorBody)))]
+async fn post_imports(
+    State(state): State<AppState>,
+    Query(file_sizes): Query<FileSizesQuery>,
+    Query(preview): Query<PreviewQuery>,
+    Query(format): Query<FormatOptions>,
+    Query(options): Query<ImportOptions>,
+    Query(removed): Query<RemovedQuery>,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<Response, ApiError> {
+    removed.check_unused()?;
+    let files = parse_body(&state, body, format, move |bytes, format| parse_files(bytes, &file_sizes, format)).await?;
+    let items = state.service.import_files::<ApiError>(files, options, preview.dry_run).await?;
+    Ok(state.service.run_blocking(move || Json(Batch { items }).into_response()).await?)
 }
 
 /// Get the confirmed layouts of CSV files
 ///
-/// Each key is a header, and its value the `columns` parameter that applies to files with that header.
+/// Each key is a header, and its value the `columns` parameter that applies to files with that header. The value of a
+/// key that starts with `side` is the `side` parameter.
 #[utoipa::path(get, path = "/v1/imports/layouts", tag = "documents",
     responses((status = 200, body = std::collections::BTreeMap<String, String>)))]
 async fn get_layouts(State(state): State<AppState>) -> Json<ConfirmedLayouts> {
@@ -72,6 +149,20 @@ pub(super) async fn parse_body<T: Send + 'static>(
     state.service.run_blocking(move || parse(&body, &format)).await?
 }
 
+fn parse_files(bytes: &[u8], sizes: &FileSizesQuery, format: &FormatOptions) -> Result<Vec<ParsedFile>, ApiError> {
+    let (format, mut document_count) =
+        (&FormatOptions { has_shared_columns: sizes.file_sizes.contains(','), ..format.clone() }, 0);
+    let files = sizes.parse_files(bytes, |bytes| {
+        let file = parse_file(bytes, format)?;
+        document_count += file.count_documents().max(1);
+        check_document_count(document_count).map(|()| file)
+    })?;
+    if format.has_shared_columns {
+        check_shared_columns(format, &Vec::from_iter(files.iter().map(|file| &file.column_layout)))?;
+    }
+    Ok(files)
+}
+
 impl From<ImportError> for ApiError {
     fn from(error: ImportError) -> Self {
         match error {
@@ -79,6 +170,12 @@ impl From<ImportError> for ApiError {
             ImportError::UnconfirmedLayout(_) => {
                 Self::new(StatusCode::UNPROCESSABLE_ENTITY, "unconfirmed_layout", error)
             }
+            ImportError::UnconfirmedSide(_) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, "unconfirmed_side", error),
+            ImportError::MissingAttestation(..) => {
+                Self::new(StatusCode::UNPROCESSABLE_ENTITY, "needs_attestation", error)
+            }
+            ImportError::Concerns(..) => Self::new(StatusCode::CONFLICT, "needs_confirmation", error),
+            ImportError::Ledger(_) => Self::internal(error),
             _ => Self::invalid(error),
         }
     }

@@ -43,7 +43,7 @@ fn leaves_out_other_quickbooks_transactions() {
     let expected = [
         "Invoice 1041 to Hill, Dale & Co: 1240.00 $ 2027-01-04 2027-02-03",
         "CreditNote 1044 to Café Nord: 25.50 $ 2027-01-21",
-        "row 7: its type is \"Payment\"",
+        "row 7: it is an allocated payment",
         "row 8: its type is \"Estimate\"",
         "row 9: nothing is left to pay",
         "row 11: it is a total, or has neither counterparty nor number",

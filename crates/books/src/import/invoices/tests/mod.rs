@@ -47,7 +47,7 @@ fn assert_error(text: &str, expected: &str) {
 fn assert_exclusion(text: &str, expected: &str) {
     let file = list_file(text, "").unwrap();
     let exclusion = file.items.first().and_then(|item| item.exclusion.as_ref());
-    assert!(exclusion.is_some_and(|reason| reason.contains(expected)), "{file:?}");
+    assert!(exclusion.is_some_and(|exclusion| exclusion.reason.contains(expected)), "{file:?}");
 }
 
 /// Asserts that the file has no open document, and that its first is refused for the `expected` reason.

@@ -5,6 +5,7 @@ import { createPageHeading } from "../../dom.js";
 import { createAccountImport } from "./accounts.js";
 import { createBankImport } from "./bank.js";
 import { createInvoiceImport } from "./invoices.js";
+import { createSourceCard } from "./source.js";
 
 /** @param {string} [tab] "firms" starts with that tab. */
 export function createImportView(tab) {
@@ -13,5 +14,9 @@ export function createImportView(tab) {
     "Bank statement": createBankImport,
     "Firms and limits": createAccountImport,
   };
-  return [createPageHeading("Import"), createTabs(panels, tab === "firms" ? "Firms and limits" : undefined)];
+  return [
+    createPageHeading("Import"),
+    createSourceCard(),
+    createTabs(panels, tab === "firms" ? "Firms and limits" : undefined),
+  ];
 }

@@ -1,26 +1,26 @@
-// Imports invoices and credit notes, and reconciles the node with them.
+// Imports invoices, credit notes and complete exports of the open items.
 
 import { createDocumentButton } from "../../actions/documents.js";
-import { uploadFile } from "../../api.js";
+import { getJson, MAX_PAGE_SIZE, uploadFile } from "../../api.js";
 import { createAmountColumn } from "../../components/list.js";
 import { createUploadCards } from "../../components/upload.js";
-import { createBox, createButton, createNote } from "../../dom.js";
-import { formatAmount, formatCount, formatDocument, parseCents } from "../../format.js";
-import { getLabel, translateMessage } from "../../labels.js";
+import { createBox, createNote } from "../../dom.js";
+import { formatCount, formatDocument, parseCents } from "../../format.js";
+import { translateMessage } from "../../labels.js";
+import { createQuestionForm, renderSideForm, renderSummary } from "./attestation.js";
 import { createPostForm, renderLayoutForm } from "./layout.js";
 import { buildTableQuery, listTableFields } from "./options.js";
 import { convertSkippedItem, convertToPreview, FIRM_COLUMN, renderResults } from "./results.js";
 
-/** @import { ImportedItem, ImportReport } from "#api" */
+/** @import { ExportSummary, ImportedItem, ImportReport } from "#api" */
 /** @typedef {(ImportReport & {fileName: string})[]} Reports */
-/** @typedef {import("../../components/upload.js").UploadOptions<Reports>} Options */
+/** @typedef {import("../../components/upload.js").UploadOptions<{reports: Reports, exports: ExportSummary[]}>} Options */
 /** @typedef {Partial<Omit<ImportedItem, "state" | "amount">> & {amount?: string | null, source: string, state: string}} Row */
 
 const FIELD_NAMES = (
   "status kind open_amount total paid_amount credited_amount paid_flag cancelled_flag paid_date issue_date due_date " +
   "currency account_code seller payee payment_method note"
 ).split(" ");
-const SET_OFF_CONFIRMATION = "This amount is not a set-off that I have booked";
 const STATE_ORDER = ["refused", "would_hold", "held", "queued", "new", "saved", "already_saved", "skipped"];
 
 /** @type {import("../../components/list.js").Column<Row>[]} */
@@ -31,11 +31,6 @@ const COLUMNS = [
   { title: "Issued", style: "nowrap", render: ({ issue_date }) => issue_date },
   { title: "Due", style: "nowrap", render: ({ due_date }) => due_date },
   createAmountColumn("Amount", "amount"),
-  {
-    title: "Difference",
-    style: "number",
-    render: ({ difference }) => difference && formatAmount(`-${difference.amount}`),
-  },
 ];
 
 /** Sends all files in one request, so that the preview knows which of them share a limit. @type {Options["upload"]} */
@@ -45,7 +40,9 @@ async function uploadFiles(files, values) {
   const { items } = await uploadFile("/v1/imports/batch", query, new Blob(files)).catch((error) => {
     throw new Error(error.message.replace(/^File (\d+)/, (_ = "", position = "") => files[Number(position) - 1].name));
   });
-  return items.map((report, index) => ({ ...report, fileName: files[index].name }));
+  const isProposal = items.at(-1)?.summary?.attestation?.is_proposal;
+  const exports = isProposal ? (await getJson("/v1/set-off-exports", { limit: MAX_PAGE_SIZE })).items : [];
+  return { reports: items.map((report, index) => ({ ...report, fileName: files[index].name })), exports };
 }
 
 /** @type {(reports: Reports) => Row[]} */
@@ -59,51 +56,49 @@ function listRows(reports) {
 }
 
 /**
- * Lets the user book a held difference as what it is.
+ * Lets the user book what has lowered a held invoice.
  * @param {Row} row
  * @param {() => unknown} handleIssued
  */
-function createSettlementButtons(row, handleIssued) {
-  const { difference, trustline_id, peer_name, number, saved_number, credit_note_number } = row;
-  if (!difference || difference.remedy === "release" || !trustline_id || !peer_name) return false;
+function createSettlementButtons({ state, kind, trustline_id, peer_name, number, saved_number }, handleIssued) {
+  if (!["held", "would_hold"].includes(state) || kind !== "invoice" || !trustline_id || !peer_name) return false;
   const subject = { trustline_id, peer_name, number: saved_number ?? number };
-  const confirmation = difference.remedy === "document_unless_set_off" ? SET_OFF_CONFIRMATION : undefined;
-  const initialValues = { amount: difference.amount, ...(credit_note_number && { number: credit_note_number }) };
-  const options = { initialValues, confirmation, handleIssued };
-  // An accounting program also shows an invoice as paid if a credit note was applied to it.
-  const kinds =
-    difference.kind === "credit_note" ? [difference.kind] : /** @type {const} */ (["payment", "credit_note"]);
-  return createBox("buttons", ...kinds.map((kind) => createDocumentButton(kind, subject, options)));
+  const kinds = /** @type {const} */ (["payment", "credit_note"]);
+  return createBox("buttons", ...kinds.map((kind) => createDocumentButton(kind, subject, { handleIssued })));
 }
 
 /** @type {Options["render"]} */
-function renderReports(reports, actions) {
-  const { post, showPreview } = actions;
+function renderReports({ reports, exports }, actions) {
+  const { post, showPreview, query } = actions;
   const layoutForm = renderLayoutForm(reports, FIELD_NAMES, showPreview);
   if (layoutForm) return layoutForm;
-  const rows = listRows(reports);
-  const changeCount = rows.filter(
-    ({ state, difference }) => state === "new" || (state === "held" && difference),
-  ).length;
-  const canRelease = rows.some(({ state, difference }) => state === "held" && !difference);
+  const sideQuestion = reports.find(({ side_question }) => side_question)?.side_question;
+  if (sideQuestion) return renderSideForm(sideQuestion, showPreview);
+  const [rows, summary] = [listRows(reports), reports.at(-1)?.summary];
+  const changeCount = rows.filter(({ state }) => state === "new" || state === "held").length;
+  const hasOtherChanges =
+    query?.posted_through || query?.side || summary?.accounts.some(({ state }) => state === "new");
+  const postLabel = changeCount > 0 && !summary?.attestation ? `Post ${formatCount(changeCount, "document")}` : "Post";
+  const questionForm = post && summary && createQuestionForm(summary, exports, actions);
+  const isTyped = summary?.source === "typed" && reports.every(({ side }) => side === "receivables");
   const ignoredColumns = [...new Set(reports.flatMap((report) => report.ignored_columns))];
+  const unlistedCount = reports.reduce((sum, { unlisted_row_count }) => sum + unlisted_row_count, 0);
   return [
     ...reports.flatMap(({ warnings }) =>
       warnings.map((warning) => createBox("warning-message", translateMessage(warning))),
     ),
+    ...(summary ? renderSummary(summary) : []),
+    questionForm,
     ...renderResults({
-      rows: post ? rows.map((row) => (row.difference || row.state === "new" ? convertToPreview(row) : row)) : rows,
+      rows: post ? rows.map(convertToPreview) : rows,
       stateOrder: STATE_ORDER,
       columns: COLUMNS,
       listSearchTexts: ({ counterparty, peer_name, number }) => [counterparty, peer_name, number],
-      getCents: ({ kind, amount, difference }) =>
-        (difference || kind === "credit_note" ? -1n : 1n) * parseCents(difference?.amount ?? amount ?? "0"),
-      createRowButton: (row) => createSettlementButtons(row, showPreview),
-      actions: [
-        canRelease && createButton(getLabel("release"), () => showPreview({ release: true })),
-        createPostForm(changeCount > 0 && `Post ${formatCount(changeCount, "document")}`, actions),
-      ],
+      getCents: ({ kind, amount }) => (kind === "credit_note" ? -1n : 1n) * parseCents(amount ?? "0"),
+      createRowButton: (row) => isTyped && createSettlementButtons(row, showPreview),
+      actions: [!questionForm && createPostForm(Boolean(changeCount > 0 || hasOtherChanges) && postLabel, actions)],
     }),
+    unlistedCount > 0 && createNote(`${formatCount(unlistedCount, "further row")} need no attention.`),
     ignoredColumns.length > 0 && createNote(`Columns that were not read: ${ignoredColumns.join(", ")}`),
   ];
 }
@@ -113,16 +108,18 @@ export function createInvoiceImport() {
     title: "Invoice files",
     note:
       "CSV from Xero, QuickBooks, Sage 50 or Odoo, CSV with counterparty, number and amount, or UBL, CII, ZUGFeRD and " +
-      "Factur-X e-invoices. You see a preview first. What the file shows as paid or cancelled since is held.",
+      "Factur-X e-invoices. You see a preview first.",
     isMultiple: true,
     fields: [
-      { name: "complete", type: "checkbox", hint: "An open invoice that it lacks is then held too." },
-      {
-        name: "set_offs_booked",
-        type: "checkbox",
-        hint: "Your accounts have every set-off, for example from the notices.",
-      },
+      { name: "complete", type: "checkbox", hint: "With the source books, it then sets every customer's balance." },
       { name: "yearly_numbers", type: "checkbox" },
+      {
+        name: "side",
+        choices: { "": "As the file shows", receivables: "Receivables", payables: "Payables" },
+        isOptional: true,
+      },
+      { name: "posted_through", type: "date", hint: "Confirms the invoices up to this day.", isOptional: true },
+      { name: "next_payment_run", type: "date", hint: "With payables: you pay nothing before it.", isOptional: true },
       ...listTableFields(["counterparty", "number", "amount", "issue_date", "due_date"]),
       { name: "seller", hint: "Your firm's name in the files, if it differs.", isOptional: true },
     ],

@@ -41,7 +41,7 @@ function listTotals(rows, getCents) {
  * @returns {Row}
  */
 export function convertToPreview(row) {
-  const message = row.message?.replace(/\b(is|are) (?=(held|released)\b)/g, "would be ");
+  const message = row.message?.replace(/\b(is|are) (?=(held|kept|posted)\b)/g, "would be ");
   return { ...row, message, state: row.state === "held" ? "would_hold" : row.state };
 }
 

@@ -1,0 +1,161 @@
+//! Measures the import of a complete export with 100,000 open items of 3,000 customers, each a real node.
+//!
+//! ```sh
+//! cargo build --release --bins --example import_benchmark
+//! target/release/examples/import_benchmark DIRECTORY [CUSTOMER_COUNT [ONLINE_COUNT [PORT]]]
+//! ```
+//!
+//! The first `ONLINE_COUNT` customers keep running, by default all. The others stop once their trustline is open, so
+//! their documents are queued. Each node has a loopback address of its own.
+
+use std::fmt::Write;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use jiff::ToSpan;
+use serde_json::{Value, json};
+use sinbrook_books::calendar::{read_wall_clock, to_civil_date};
+use sinbrook_node::api::trustlines::Trustline;
+use sinbrook_node::client::Client;
+use sinbrook_node::config::load_identity;
+use sinbrook_protocol::{Amount, Signer};
+
+const ITEM_COUNT: usize = 100_000;
+/// The customers that start at the same time.
+const GROUP_SIZE: usize = 50;
+const WAIT_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// A node process, which is killed when this is dropped.
+struct Node {
+    process: Child,
+    directory: PathBuf,
+    address: String,
+    client: Client,
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.process.kill().and_then(|()| self.process.wait()).ok();
+    }
+}
+
+fn build_command(arguments: &[&str], directory: &Path) -> Result<Command> {
+    let mut command = Command::new(std::env::current_exe()?.with_file_name("../sinbrook"));
+    command.args(arguments).arg("--data-directory").arg(directory).stdin(Stdio::null()).stdout(Stdio::null());
+    Ok(command)
+}
+
+fn wait_until(description: &str, mut condition: impl FnMut() -> bool) -> Result<()> {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while !condition() {
+        ensure!(Instant::now() < deadline, "timeout while waiting until {description}");
+        thread::sleep(Duration::from_millis(20));
+    }
+    Ok(())
+}
+
+impl Node {
+    fn launch(root: &Path, name: &str, index: usize, port: u16) -> Result<Self> {
+        let (directory, host) = (root.join(name), format!("127.77.{}.{}", index / 250, index % 250 + 1));
+        let [address, api_address] = [port, port + 1].map(|port| format!("{host}:{port}"));
+        let arguments =
+            ["init", "--name", name, "--currency", "EUR", "--listen-address", &address, "--api-address", &api_address];
+        ensure!(build_command(&arguments, &directory)?.status()?.success(), "init fails for {name}");
+        let process = build_command(&["run", "--supervised", "--log-level", "error"], &directory)?.spawn()?;
+        let node = Self { process, client: Client::from_data_directory(&directory)?, directory, address };
+        wait_until("the API answers", || node.client.get::<Value>("/health", &[]).is_ok()).map(|()| node)
+    }
+
+    fn open_side(&self, peer: &Self, address: Option<&str>) -> Result<String> {
+        let peer_key = load_identity(&peer.directory)?.get_public_key();
+        let item = json!({"peer_key": peer_key, "address": address, "granted_limit": "1000000000", "accepted_limit": "1000000000"});
+        let response: Value = self.client.post("/v1/trustlines/batch", &json!({"items": [item]}))?;
+        Ok(response["items"][0]["trustline_id"].as_str().with_context(|| response.to_string())?.into())
+    }
+
+    /// Returns the value of `field` in the process's status, in MB.
+    fn read_memory(&self, field: &str) -> Result<u64> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.process.id()))?;
+        let kilobytes = status.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().nth(1));
+        Ok(kilobytes.context("the status lacks the field")?.parse::<u64>()? * 1024 / 1_000_000)
+    }
+}
+
+/// Writes the export of `week`, and returns its sum. Each week a tenth of the items are paid and as many are new, and
+/// another tenth are paid in part.
+fn write_export(path: &Path, customer_count: usize, week: usize) -> Result<Amount> {
+    let today = to_civil_date(read_wall_clock().get_date());
+    let (mut text, mut sum) =
+        (String::from("Customer,Invoice Number,Invoice Date,Due Date,Total,Amount Due\n"), Amount::ZERO);
+    for index in week * ITEM_COUNT / 10..week * ITEM_COUNT / 10 + ITEM_COUNT {
+        // A tenth of the items belong to ten large customers.
+        let customer = index * 7919 / 10 % if index % 10 == 0 { 10 } else { customer_count };
+        let (total, issue_date) =
+            (Amount((index * 7717 % 500_000 + 1000) as i64), today - (4 + index as i64 % 20).days());
+        let open = if week > 0 && index % 10 == 3 { Amount(total.0 / 2) } else { total };
+        writeln!(
+            text,
+            "customer{},INV-{index:07},{issue_date},{},{total},{open}",
+            customer % customer_count,
+            issue_date + 45.days()
+        )?;
+        sum += open;
+    }
+    Ok(fs::write(path, text).map(|()| sum)?)
+}
+
+fn main() -> Result<()> {
+    let mut arguments = std::env::args().skip(1);
+    let root = PathBuf::from(
+        arguments.next().context("usage: import_benchmark DIRECTORY [CUSTOMER_COUNT [ONLINE_COUNT [PORT]]]")?,
+    );
+    let mut parse_next = |default| arguments.next().map_or(Ok(default), |text| text.parse::<usize>());
+    let customer_count = parse_next(3_000)?;
+    let (online_count, port) = (parse_next(customer_count)?, u16::try_from(parse_next(2_000)?)?);
+    let (hub, mut customers) = (Node::launch(&root, "hub", 0, port)?, Vec::new());
+    for first_index in (0..customer_count).step_by(GROUP_SIZE) {
+        let mut ids = Vec::new();
+        for index in first_index..customer_count.min(first_index + GROUP_SIZE) {
+            let customer = Node::launch(&root, &format!("customer{index}"), index + 1, port)?;
+            hub.open_side(&customer, None)?;
+            ids.push(customer.open_side(&hub, Some(&hub.address))?);
+            customers.push(customer);
+        }
+        let is_open = |id: &String| {
+            hub.client.get::<Trustline>(&format!("/v1/trustlines/{id}"), &[]).is_ok_and(|view| view.open && view.synced)
+        };
+        wait_until("the trustlines are open", || ids.iter().all(is_open))?;
+        let stopped: Vec<_> =
+            customers.drain(online_count.min(customers.len())..).map(|node| node.directory.clone()).collect();
+        stopped.iter().try_for_each(fs::remove_dir_all)?;
+    }
+    println!("idle: {} MB resident, {} MB private", hub.read_memory("VmRSS")?, hub.read_memory("RssAnon")?);
+    let (path, today) = (root.join("open.csv"), to_civil_date(read_wall_clock().get_date()).to_string());
+    for (label, week, options) in
+        [("preview", 0, &["--dry-run"][..]), ("first import", 0, &[]), ("repeat", 0, &[]), ("next week", 1, &[])]
+    {
+        let sum = write_export(&path, customer_count, week)?;
+        let mut command = build_command(&["import", "--complete", "--posted-through", &today], &hub.directory)?;
+        let (started_at, mut import, mut private_memory) =
+            (Instant::now(), command.arg(&path).args(options).spawn()?, 0);
+        wait_until("the import ends", || {
+            private_memory = hub.read_memory("RssAnon").unwrap_or_default().max(private_memory);
+            import.try_wait().is_ok_and(|status| status.is_some())
+        })?;
+        ensure!(import.wait()?.success(), "the {label} fails");
+        let (seconds, peak_memory) = (started_at.elapsed().as_secs_f64(), hub.read_memory("VmHWM")?);
+        println!("{label}: {seconds:.2} s, {private_memory} MB private, {peak_memory} MB resident at the peak so far");
+        if options.is_empty() && online_count >= customer_count {
+            let sum_balances = || {
+                hub.client
+                    .list_all::<Trustline>("/v1/trustlines", &[])
+                    .map(|views| views.iter().map(|view| view.balance).sum())
+            };
+            wait_until("the balances equal the export", || sum_balances().is_ok_and(|balance: Amount| balance == sum))?;
+        }
+    }
+    Ok(())
+}
