@@ -49,7 +49,7 @@ impl Replica {
 
     /// Returns whether this end refuses new restores, because its own clock has reached a cut-off or an invoice waits.
     fn refuses_restores(&self, clocks: Clocks) -> bool {
-        self.get_latest_state().get_cut_off_time().is_some_and(|time| time <= clocks.wall_time)
+        self.get_latest_state().get_cut_off_time().is_some_and(|time| time <= clocks.system_time)
             || self.has_blocked_invoice()
             || self.precedence.received.has_blocked_invoice
     }
@@ -64,7 +64,7 @@ impl Replica {
             // It follows the effects of the entries so far.
             if self.side == Side::Sequencer { effects.emit_when_durable(effect) } else { effects.emit(effect) }
         }
-        Some(cut_off_time.filter(|_| self.is_synced())? - clocks.wall_time).filter(|delay| !delay.is_zero())
+        Some(cut_off_time.filter(|_| self.is_synced())? - clocks.system_time).filter(|delay| !delay.is_zero())
     }
 
     /// Returns whether this end allows `reserve` as a new entry of either side. A due cut-off precedes it.
@@ -76,7 +76,8 @@ impl Replica {
 
     /// Returns whether this end must abort `reservation`, which the sequencer has appended before it could know the cause.
     pub(super) fn refuses_reservation(&self, reservation: &Reservation, clocks: Clocks) -> bool {
-        let is_late = reservation.restored.get_restorable_amount(clocks.wall_time) < reservation.restored.get_amount();
+        let is_late =
+            reservation.restored.get_restorable_amount(clocks.system_time) < reservation.restored.get_amount();
         let passes_invoice = reservation.reserve.direction == Direction::Restore && self.has_blocked_invoice();
         self.side == Side::Follower && (self.is_clearing_paused() || is_late || passes_invoice)
     }

@@ -81,14 +81,16 @@ impl From<Rejection> for Violation {
 /// The clocks that a replica needs.
 #[derive(Clone, Copy, Debug)]
 pub struct Clocks {
-    /// This node's wall clock.
+    /// The later of the next two, which a clock that steps back does not lower.
     pub wall_time: Time,
+    /// This node's wall clock as it is set now.
+    pub system_time: Time,
+    /// This node's protocol clock, which never steps.
+    pub protocol_time: Time,
     /// The booking time for a new entry. The follower estimates it.
     pub booking_time: Time,
     /// The later of the two ends' wall clocks.
     pub later_time: Time,
-    /// This node's protocol clock, which never steps.
-    pub protocol_time: Time,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

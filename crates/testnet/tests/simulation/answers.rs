@@ -8,6 +8,7 @@ use sinbrook_protocol::node::DocumentState;
 use sinbrook_protocol::wire::Message;
 use sinbrook_testnet::simulator::{CrashKind, FaultKind, Options, Reply, Simulation, build_invoice};
 
+use crate::holds::stop_corrections;
 use crate::invariants::REST_TIMEOUT;
 use crate::support::{DEBT, LIMIT, MINUTE, QUEUED, Ring, SAVED, SECOND, SimulationExt, build_pair, is_refusal};
 use crate::trustlines::{CENT, list_numbers, sweep_steps};
@@ -468,6 +469,7 @@ fn release_waits_for_its_blocked_hold() {
     for seed in 0..4 {
         let (mut ring, creditor, debtor) = stall_first_edge(seed);
         let simulation = &mut ring.simulation;
+        stop_corrections(simulation, creditor, debtor);
         assert_eq!(simulation.post_document(creditor, debtor, build_invoice("new", CENT)), SAVED);
         let release = build_document("H", DocumentBody::Release(ReleaseTarget::Hold));
         for document in [build_hold("H", DEBT + CENT, HoldReason::Dispute), release] {

@@ -66,7 +66,7 @@ fn hold_waits_behind_a_reservation() {
     let [creditor, debtor, absent_firm] = [0, 1, 2].map(|position| ring.get_firm(position));
     ring.simulation.start_fault(FaultKind::Pause(absent_firm), 5 * SECOND);
     assert_eq!(get_state(&ring.simulation, debtor, creditor), ClearingState::InProgress);
-    let body = DocumentBody::Hold { amount: Amount(1), reason: HoldReason::Dispute, invoices: Vec::new() };
+    let body = DocumentBody::Hold { amount: Amount(1), reason: HoldReason::Payment, invoices: Vec::new() };
     ring.simulation.submit(ring.simulation.get_time(), debtor, creditor, Document { number: "D-1".into(), body });
     run_through_states(&mut ring.simulation, debtor, creditor, &[ClearingState::HoldQueued]);
 }

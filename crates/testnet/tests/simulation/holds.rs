@@ -1,7 +1,7 @@
 //! Holds that meet a lift of the same debt.
 
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason, Side, WaitReason};
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason, Setting, Side, WaitReason};
 use sinbrook_protocol::node::DocumentState;
 use sinbrook_testnet::simulator::{FaultKind, Options, Reply, Simulation, build_invoice};
 
@@ -13,14 +13,24 @@ fn build_hold(number: &str, amount: Amount, reason: HoldReason) -> Document {
     Document { number: number.into(), body: DocumentBody::Hold { amount, reason, invoices: Vec::new() } }
 }
 
+/// Makes lifts final at once on the trustline of `firm` with `peer`. Only then does a dispute compete with a lift.
+pub fn stop_corrections(simulation: &mut Simulation, firm: u32, peer: u32) {
+    let body = DocumentBody::Amend(vec![Setting::Corrections(false)]);
+    simulation.submit(simulation.get_time(), firm, peer, Document { number: "final".into(), body });
+}
+
 #[test]
 fn hold_is_saved_or_its_debt_is_lifted_but_never_both() {
-    for reason in [HoldReason::Payment, HoldReason::Dispute, HoldReason::Receivable] {
+    use HoldReason::{Dispute, Payment, Receivable};
+    for (reason, is_final) in [(Payment, false), (Payment, true), (Dispute, true), (Receivable, true)] {
         let mut outcomes = Vec::new();
         for (position, step_count) in (0..HOP_COUNT).flat_map(|position| (0..12).map(move |count| (position, count))) {
             let mut ring = Ring::start(HOP_COUNT, Options::default());
             let (creditor, debtor) = (ring.get_firm(position), ring.get_firm(position + 1));
-            let (firm, peer) = if reason != HoldReason::Receivable { (debtor, creditor) } else { (creditor, debtor) };
+            let (firm, peer) = if reason != Receivable { (debtor, creditor) } else { (creditor, debtor) };
+            if is_final {
+                stop_corrections(&mut ring.simulation, firm, peer);
+            }
             (0..step_count).for_each(|_| _ = ring.simulation.run_step([firm]));
             let reply = ring.simulation.post_document(firm, peer, build_hold("1", DEBT, reason));
             ring.simulation.assert_promises(&[]);
@@ -42,6 +52,7 @@ fn hold_waits_only_if_it_needs_reserved_debt_and_no_new_lift_passes_it() {
         ring.withhold_signals(1, &[0]);
         ring.run_until_reserved(0);
         let simulation = &mut ring.simulation;
+        stop_corrections(simulation, creditor, debtor);
         assert_eq!(simulation.post_document(creditor, debtor, build_invoice("new", NEW_DEBT)), SAVED);
         assert_eq!(
             simulation.post_document(debtor, creditor, build_hold("covered", Amount(1), HoldReason::Dispute)),

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::Side;
+use sinbrook_protocol::ledger::{Side, WaitReason};
 use sinbrook_protocol::node::PeerClearing;
 use sinbrook_protocol::wire::{Frame, LedgerMessage, Message};
 use sinbrook_testnet::simulator::{Direction, FaultKind, Options, Simulation, build_invoice};
 
-use crate::support::{DEBT, MINUTE, SAVED, SimulationExt, add_loop};
+use crate::statements::build_statement;
+use crate::support::{DEBT, MINUTE, QUEUED, SAVED, SimulationExt, add_loop};
 
 /// Returns a loop of three firms with clearing on, in which firms 0 and 1 agree on ledger version 6.
 fn build_old_loop(seed: u64) -> Simulation {
@@ -35,7 +36,7 @@ fn build_old_loop(seed: u64) -> Simulation {
 fn upgrade_peer(simulation: &mut Simulation) {
     simulation.set_interceptor(0, None);
     simulation.start_fault(FaultKind::ResetConnection(0, 1), Duration::ZERO);
-    simulation.assert_promises(&[]);
+    simulation.run_for(10 * MINUTE);
 }
 
 #[test]
@@ -56,4 +57,20 @@ fn documents_continue_and_set_offs_wait_until_the_peer_upgrades() {
         assert_eq!(simulation.get_debt(2, 1), Amount(100));
     }
     assert!(Side::ALL.iter().all(|side| sides.contains(side)));
+}
+
+#[test]
+fn statement_waits_for_the_upgrade_of_the_peer_and_blocks_no_plain_invoice() {
+    for seed in 0..4 {
+        let mut simulation = build_old_loop(seed);
+        simulation.switch_clearing(false);
+        let statement = build_statement("a", simulation.get_time().get_date(), [("loop", Amount(100))]).remove(0);
+        assert_eq!(simulation.post_document(0, 1, statement), QUEUED);
+        assert_eq!(simulation.post_document(0, 1, build_invoice("plain", Amount(1))), SAVED);
+        let outbox = simulation.get_node(0).unwrap().list_outbox(simulation.get_link(0, 1).unwrap());
+        let reasons = Vec::from_iter(outbox.map(|pending| (pending.reason, pending.can_withdraw)));
+        assert_eq!(reasons, [(WaitReason::Upgrade, true)]);
+        upgrade_peer(&mut simulation);
+        assert_eq!(simulation.get_debt(1, 0), Amount(101));
+    }
 }

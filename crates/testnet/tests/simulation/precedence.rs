@@ -6,6 +6,7 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason, Setting, Side};
 use sinbrook_testnet::simulator::{CrashKind, FaultKind, Options, Simulation, build_invoice};
 
+use crate::holds::stop_corrections;
 use crate::support::{DEBT, HOUR, LIMIT, MINUTE, QUEUED, Ring, SAVED, SECOND, SimulationExt, build_pair};
 
 const REASONS: [HoldReason; 4] =
@@ -106,6 +107,7 @@ fn hold_that_waits_for_a_reservation_gets_the_rest_of_its_invoice_unless_it_is_w
             ring.withhold_signals(1, &[0]);
             ring.run_until_reserved(0);
             let simulation = &mut ring.simulation;
+            stop_corrections(simulation, creditor, debtor);
             assert_eq!(simulation.post_document(creditor, debtor, build_invoice("new", NEW_DEBT)), SAVED);
             let body = DocumentBody::Hold { amount: DEBT + NEW_DEBT, reason, invoices: Vec::new() };
             let [firm, peer] = if reason.is_of_creditor() { pair } else { [debtor, creditor] };

@@ -17,7 +17,8 @@ fn build_delayed_pair(side: Side, error_hours: i64) -> (Simulation, [u32; 2]) {
     (simulation, [firm, peer])
 }
 
-fn step_clock(simulation: &mut Simulation, firm: u32, hour_count: i64) {
+/// Restarts `firm` with a clock that is `hour_count` hours further ahead.
+pub fn step_clock(simulation: &mut Simulation, firm: u32, hour_count: i64) {
     simulation.start_fault(FaultKind::ClockStep(firm, hour_count * HOUR.as_micros() as i64), SECOND);
     simulation.start_fault(FaultKind::Crash(firm, CrashKind::PowerLoss), SECOND);
     simulation.run_for(3 * MINUTE);
