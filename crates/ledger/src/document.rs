@@ -202,7 +202,7 @@ pub enum HoldReason {
     /// The creditor holds its own invoice, which may be wrong or paid outside the trustline.
     Receivable,
     /// The creditor's bank or accounts show that its invoice may be paid. The hold may overlap all others, and no
-    /// credit lowers it, because only the creditor's node knows which money it is about.
+    /// credit lowers it, because only the creditor's node knew which money it is about. Releases up to 0.4.0 derived these.
     Unreconciled,
 }
 
@@ -215,11 +215,6 @@ impl HoldReason {
     /// Returns whether the creditor issues holds for this reason.
     pub fn is_of_creditor(self) -> bool {
         matches!(self, Self::Receivable | Self::Unreconciled)
-    }
-
-    /// Returns the reason of the holds that a node derives from its transfers and imports, at `ledger_version`.
-    pub fn get_derived(ledger_version: u16) -> Self {
-        if ledger_version >= 4 { Self::Unreconciled } else { Self::Receivable }
     }
 }
 

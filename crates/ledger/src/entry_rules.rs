@@ -20,13 +20,8 @@ pub enum EntryRules {
 }
 
 impl EntryRules {
-    /// The rules of this release while no hold waits.
-    pub const LATEST: Self = Self::Version4 { is_set_off_deferred: false };
-
-    /// Returns the latest rules of `ledger_version`, while no hold waits.
-    pub fn from_ledger_version(ledger_version: u16) -> Self {
-        if ledger_version >= 4 { Self::LATEST } else { Self::Version3 }
-    }
+    /// The rules of ledger versions 4 to 6 while no hold waits.
+    pub const VERSION_4: Self = Self::Version4 { is_set_off_deferred: false };
 }
 
 /// An [`Origin`] with its [`EntryRules`]. The first two variants have the bytes that entries of version 3 have.

@@ -73,7 +73,7 @@ fn run_worker(directory: &Path, link_count: u32, entry_count: u32, commit_count:
                 if entry_count == 1 { create_settle(&mut writes) } else { create_invoice(index, link, &*archive) };
             let record = &mut records[link.get_index()];
             let entry =
-                Entry { booked_at: Time(1 << 50), origin: Origin::Sequencer, rules: EntryRules::LATEST, operation };
+                Entry { booked_at: Time(1 << 50), origin: Origin::Sequencer, rules: EntryRules::VERSION_4, operation };
             record.state.head = record.state.head.chain_entry(&entry);
             let (sequence, sequencer_signature) = (record.state.head.entry_count, Some(Signature([1; 64])));
             let stored = StoredEntry { sequence, hash, entry, is_held: false, sequencer_signature };

@@ -81,8 +81,9 @@ impl Allocator<'_> {
     pub fn spread_announcement(&mut self, hold: HoldId, amount: Amount, invoices: &[ItemId]) {
         let (creditor, mut names) = (hold.get_creditor(), Vec::new());
         for &id in invoices.iter().filter(|_| invoices.len() > 1) {
-            let item = self.find_item(creditor, id).filter(|item| item.get_free_amount() > Amount::ZERO);
-            let rest = item.map_or(Amount::ZERO, |item| amount - item.sum_shares(|other| other == hold));
+            let Some(item) = self.find_item(creditor, id) else { continue };
+            let share = item.sum_shares(|other| other == hold);
+            let rest = amount.min(item.remainder) - share;
             if rest > Amount::ZERO && self.items.get_posted_day(creditor).is_some() {
                 self.change_named_amount(creditor, Position::from_invoice(id), Some(id), rest);
                 names.push((Position::from_invoice(id), rest));

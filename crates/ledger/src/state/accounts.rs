@@ -139,11 +139,14 @@ impl DocumentRules<'_> {
         let (mut item, issue_date) = (invoice.to_item(self.issuer), Some(invoice.issue_date));
         let account = self.state.items.find_account(self.issuer).filter(|_| !is_answer);
         if let DocumentBody::ImportedInvoice { is_listed, open, exclusion, .. } = self.document.body {
-            if !is_listed && issue_date <= account.and_then(|account| account.get_statement_day(self.issuer)) {
-                return Err(Rejection::Covered);
-            }
-            let today = self.entry.booked_at.get_date();
-            item.change_limits(|limits| (limits.cap, limits.exclusion) = (open.map(|open| (open, today)), exclusion));
+            let statement_day = account.and_then(|account| account.get_statement_day(self.issuer));
+            let cap = match statement_day.filter(|day| invoice.issue_date <= *day) {
+                Some(_) if !is_listed => return Err(Rejection::Covered),
+                // The last statement omitted it, and another file through the same day may be the older one.
+                Some(day) => Some((Amount::ZERO, day)),
+                None => open.map(|open| (open, self.entry.booked_at.get_date())),
+            };
+            item.change_limits(|limits| (limits.cap, limits.exclusion) = (cap, exclusion));
             if is_listed {
                 return Ok(item);
             }

@@ -21,7 +21,7 @@ fn skips_only_messages_of_loop_detection_and_of_later_releases() {
 #[test]
 fn refuses_small_frames_that_are_large_in_memory() {
     let operation = Operation::Document(Document { number: String::new(), body: DocumentBody::Close });
-    let entry = Entry { booked_at: Time(0), origin: Origin::Sequencer, rules: EntryRules::LATEST, operation };
+    let entry = Entry { booked_at: Time(0), origin: Origin::Sequencer, rules: EntryRules::VERSION_4, operation };
     for (message_count, entry_count, is_accepted) in [(16, 128, true), (17, 128, false), (1, 129, false)] {
         let (entries, signature) = (vec![entry.clone(); entry_count], Signature([0; 64]));
         let message = Message::from(LedgerMessage::Entries { first_sequence: 1, entries, signature });

@@ -28,7 +28,7 @@ fn build_entry(author: Side, operation: Operation) -> Entry {
     Entry {
         booked_at: Time(0),
         origin: if author == Side::Sequencer { Origin::Sequencer } else { follower },
-        rules: EntryRules::LATEST,
+        rules: EntryRules::VERSION_4,
         operation,
     }
 }

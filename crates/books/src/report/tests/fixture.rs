@@ -100,10 +100,10 @@ impl Network {
         let entry = Entry {
             booked_at: self.now,
             origin,
-            rules: if self.ledger_version < 7 {
-                EntryRules::from_ledger_version(self.ledger_version)
-            } else {
-                EntryRules::Version7
+            rules: match self.ledger_version {
+                ..4 => EntryRules::Version3,
+                4..7 => EntryRules::VERSION_4,
+                _ => EntryRules::Version7,
             },
             operation,
         };

@@ -107,7 +107,7 @@ fn derived_holds_of_earlier_releases_last_until_the_second_posted_day() {
         ("bank charges", HoldReason::Receivable, 50),
     ];
     for (number, reason, last_amount) in cases {
-        let mut log = Log { rules: EntryRules::Version4 { is_set_off_deferred: false }, ..Log::new() };
+        let mut log = Log { rules: EntryRules::VERSION_4, ..Log::new() };
         log.issue_invoice(SELLER, "A", 100).unwrap();
         log.issue_document(SELLER, number, build_hold(50, reason, &["A"])).unwrap();
         log.rules = EntryRules::Version7;

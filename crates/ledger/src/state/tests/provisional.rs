@@ -170,6 +170,6 @@ fn log_never_returns_to_earlier_rules_and_finishes_their_lifts() {
     log.append_set_off().unwrap();
     log.settle_lift(1, true);
     assert_eq!((get_provisional(&log), log.list_remainders(["A"])), ([30; 2], [60]));
-    log.rules = EntryRules::Version4 { is_set_off_deferred: false };
+    log.rules = EntryRules::VERSION_4;
     assert!(log.issue_invoice(SELLER, "B", 1).is_err());
 }

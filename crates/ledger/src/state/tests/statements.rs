@@ -64,10 +64,16 @@ fn credit_of_the_books_is_never_set_off() {
     let mut log = create_books_log();
     log.issue_statement(StatementHeader { credit: Amount(70), ..build_header(96) }, &[]).unwrap();
     assert_eq!((log.get_debt()[0], log.replay.state.get_liftable_amount(SELLER)), (-70, Amount::ZERO));
+}
+
+#[test]
+fn file_through_the_same_day_frees_neither_a_credit_nor_an_omitted_invoice() {
+    let mut log = create_books_log();
+    log.issue_statement(StatementHeader { credit: Amount(70), ..build_header(96) }, &[("B", 500)]).unwrap();
     log.import_invoice("C", 100, 90, true).unwrap();
-    for (day, clearable) in [(96, 30), (97, 100)] {
-        log.issue_statement(build_header(day), &[("C", 100)]).unwrap();
-        assert_eq!(log.get_debt(), [100, clearable]);
+    for (day, clearable) in [(96, 430), (97, 600)] {
+        log.issue_statement(build_header(day), &[("B", 500), ("C", 100)]).unwrap();
+        assert_eq!(log.get_debt(), [600, clearable]);
     }
 }
 

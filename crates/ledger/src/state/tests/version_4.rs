@@ -26,7 +26,7 @@ fn get_claims(log: &Log) -> [i64; 2] {
 
 #[test]
 fn unannounced_payment_leaves_the_dispute_and_the_announcement() {
-    for (rules, expected) in [(EntryRules::Version3, [0, 0]), (EntryRules::LATEST, [30, 30])] {
+    for (rules, expected) in [(EntryRules::Version3, [0, 0]), (EntryRules::VERSION_4, [30, 30])] {
         let held_amounts = ["T", "D"].map(|released| {
             let mut log = create_log(rules);
             log.issue_document(BUYER, "D", build_hold(30, Dispute, &["A"])).unwrap();
@@ -41,7 +41,7 @@ fn unannounced_payment_leaves_the_dispute_and_the_announcement() {
 #[test]
 fn credit_without_invoices_leaves_every_hold() {
     for credit in [build_transfer(60, &[], None), build_credit_note(60, None)] {
-        for (rules, expected) in [(EntryRules::Version3, [40, 40, 0]), (EntryRules::LATEST, [40, 100, 0])] {
+        for (rules, expected) in [(EntryRules::Version3, [40, 40, 0]), (EntryRules::VERSION_4, [40, 100, 0])] {
             let mut log = create_log(rules);
             log.issue_document(BUYER, "T1", build_hold(40, Payment, &["A"])).unwrap();
             log.issue_document(BUYER, "T2", build_hold(60, Payment, &["A"])).unwrap();
@@ -53,7 +53,7 @@ fn credit_without_invoices_leaves_every_hold() {
 
 #[test]
 fn credit_on_account_pays_the_announcement_that_is_acknowledged() {
-    let mut log = create_log(EntryRules::LATEST);
+    let mut log = create_log(EntryRules::VERSION_4);
     log.issue_document(BUYER, "T1", build_hold(40, Payment, &["A"])).unwrap();
     log.issue_document(BUYER, "T2", build_hold(60, Payment, &["A"])).unwrap();
     log.issue_document(SELLER, "P", build_transfer(60, &[], None)).unwrap();
@@ -64,7 +64,7 @@ fn credit_on_account_pays_the_announcement_that_is_acknowledged() {
 
 #[test]
 fn credit_without_invoices_pays_an_unapproved_invoice() {
-    let mut log = Log { rules: EntryRules::LATEST, ..Log::new() };
+    let mut log = Log { rules: EntryRules::VERSION_4, ..Log::new() };
     log.issue_document(BUYER, "limit", DocumentBody::Limit(build_terms(100, 25))).unwrap();
     assert!(log.issue_invoice(SELLER, "A", 40).unwrap().is_held);
     log.issue_document(BUYER, "D", build_hold(10, Dispute, &["A"])).unwrap();
@@ -75,7 +75,7 @@ fn credit_without_invoices_pays_an_unapproved_invoice() {
 #[test]
 fn payment_leaves_the_hold_of_the_creditor() {
     for announcement in [Some("T"), None] {
-        for (rules, expected) in [(EntryRules::Version3, [20, 0, 20]), (EntryRules::LATEST, [20, 20, 0])] {
+        for (rules, expected) in [(EntryRules::Version3, [20, 0, 20]), (EntryRules::VERSION_4, [20, 20, 0])] {
             let mut log = create_log(rules);
             log.issue_document(SELLER, "H", build_hold(20, Receivable, &["A"])).unwrap();
             if let Some(number) = announcement {
@@ -89,7 +89,7 @@ fn payment_leaves_the_hold_of_the_creditor() {
 
 #[test]
 fn credit_note_ends_its_amount_of_the_disputes_once() {
-    for (rules, expected) in [(EntryRules::Version3, [65, 0, 65]), (EntryRules::LATEST, [65, 15, 50])] {
+    for (rules, expected) in [(EntryRules::Version3, [65, 0, 65]), (EntryRules::VERSION_4, [65, 15, 50])] {
         let mut log = create_log(rules);
         log.issue_document(SELLER, "H", build_hold(20, Receivable, &["A"])).unwrap();
         log.issue_document(BUYER, "D", build_hold(30, Dispute, &["A"])).unwrap();
@@ -102,7 +102,7 @@ fn credit_note_ends_its_amount_of_the_disputes_once() {
 fn unreconciled_hold_overlaps_the_others_and_no_credit_lowers_it() {
     let mut log = create_log(EntryRules::Version3);
     assert!(log.issue_document(SELLER, "U1", build_hold(90, Unreconciled, &["A"])).is_err());
-    log.rules = EntryRules::LATEST;
+    log.rules = EntryRules::VERSION_4;
     log.issue_document(SELLER, "U1", build_hold(90, Unreconciled, &["A"])).unwrap();
     log.issue_document(SELLER, "U2", build_hold(40, Unreconciled, &["A"])).unwrap();
     log.issue_document(SELLER, "U1", RELEASE).unwrap();
@@ -116,9 +116,11 @@ fn unreconciled_hold_overlaps_the_others_and_no_credit_lowers_it() {
 
 #[test]
 fn bilateral_set_off_waits_for_the_reservation_whose_debt_it_needs() {
-    for (rules, amount, expected_claims) in
-        [(EntryRules::Version3, 50, [50, 0]), (EntryRules::LATEST, 50, [100, 50]), (EntryRules::LATEST, 40, [60, 0])]
-    {
+    for (rules, amount, expected_claims) in [
+        (EntryRules::Version3, 50, [50, 0]),
+        (EntryRules::VERSION_4, 50, [100, 50]),
+        (EntryRules::VERSION_4, 40, [60, 0]),
+    ] {
         for (outcome, expected_debt) in [(Outcome::Committed(SECRET), 40 - amount), (Outcome::Aborted, 100 - amount)] {
             let mut log = create_log(rules);
             log.reserve_debt(60).unwrap();
@@ -140,7 +142,7 @@ fn deferred_set_off_is_due_at_once_and_spares_a_later_hold() {
             log.issue_document(BUYER, "D", build_hold(amount, Dispute, &["A"])).unwrap();
         }
         assert_eq!((get_claims(&log), log.replay.state.get_next_maturity()), ([100, 30], Some(log.now)));
-        log.rules = EntryRules::LATEST;
+        log.rules = EntryRules::VERSION_4;
         log.append_entry(SELLER, Operation::Mature).unwrap();
         assert_eq!((get_claims(&log), log.replay.state.get_next_maturity()), (expected_claims, None));
     }
@@ -149,7 +151,7 @@ fn deferred_set_off_is_due_at_once_and_spares_a_later_hold() {
 #[test]
 fn hold_on_an_immature_invoice_waits_only_if_the_mature_ones_do_not_cover_the_reservations() {
     for (rules, reserved_date, is_blocked) in
-        [(EntryRules::Version3, 0, true), (EntryRules::LATEST, 0, false), (EntryRules::LATEST, 9, true)]
+        [(EntryRules::Version3, 0, true), (EntryRules::VERSION_4, 0, false), (EntryRules::VERSION_4, 9, true)]
     {
         let mut log = Log { rules, ..Log::new() };
         for (number, date) in [("A", reserved_date), ("B", 5)] {

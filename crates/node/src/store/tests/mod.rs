@@ -44,7 +44,7 @@ fn commit_settle(store: &mut Store, sequence: u64) {
 }
 
 fn create_entry(link: LinkId, sequence: u64, operation: Operation) -> Write {
-    let entry = Entry { booked_at: Time(1), origin: Origin::Sequencer, rules: EntryRules::LATEST, operation };
+    let entry = Entry { booked_at: Time(1), origin: Origin::Sequencer, rules: EntryRules::VERSION_4, operation };
     let stored = StoredEntry { sequence, hash: Digest([3; 32]), entry, is_held: false, sequencer_signature: None };
     Write::Entry(link, Box::new(stored))
 }
