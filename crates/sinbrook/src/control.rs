@@ -140,27 +140,30 @@ fn describe_clearing(Clearing { enabled, hours, active, time_zone, .. }: Clearin
 }
 
 /// Returns set-off terms in words.
-pub fn describe_terms(SetOffControl { enabled, after_due_date, delay_hours, corrections }: SetOffControl) -> String {
-    let text: String = match (enabled, after_due_date, delay_hours) {
+pub fn describe_terms(SetOffControl { enabled, after_due_date, delay_hours }: SetOffControl) -> String {
+    match (enabled, after_due_date, delay_hours) {
         (false, ..) => "never".into(),
         (true, false, 0) => "at once".into(),
         (true, true, 0) => "from the due date".into(),
         (true, false, hours) => format!("{hours} h after an invoice is saved"),
         (true, true, hours) => format!("from the due date, and at least {hours} h after an invoice is saved"),
-    };
-    text + if enabled && corrections == Some(false) { ", and final at once" } else { "" }
+    }
 }
 
 fn print_terms(peer: &PeerArguments) -> anyhow::Result<()> {
     let (client, id) = peer.connect()?;
     let response: Value = client.get(&format!("/v1/trustlines/{id}"), &[])?;
     let trustline: Trustline = serde_json::from_value(response.clone())?;
-    let describe_side = |TrustlineSide { set_off, consent, .. }: TrustlineSide| match consent {
-        Some(consent) => format!("{}; accepted the clause at {:.0}", describe_terms(set_off), consent.accepted_at),
-        None => format!("{}; no acceptance of the clause is recorded", describe_terms(set_off)),
+    let describe_terms =
+        |terms, corrections| describe_terms(terms) + if corrections { "" } else { ", without corrections" };
+    let describe_side = |TrustlineSide { set_off, consent, corrections, .. }: TrustlineSide| match consent {
+        Some(consent) => {
+            format!("{}; accepted the clause at {:.0}", describe_terms(set_off, corrections), consent.accepted_at)
+        }
+        None => format!("{}; no acceptance of the clause is recorded", describe_terms(set_off, corrections)),
     };
     let [own, other] = [trustline.own, trustline.peer].map(describe_side);
-    let terms = describe_terms(trustline.set_off);
+    let terms = describe_terms(trustline.set_off, trustline.corrections);
     let clearing = trustline.clearing.map_or(String::new(), |TrustlineClearing { message, until, amount, .. }| {
         let until = until.map_or(String::new(), |time| format!("Until       {time}\n"));
         format!("Clearing    {message}\n{until}Clearable   {amount}\n")

@@ -14,9 +14,6 @@ pub struct SetOffControl {
     pub after_due_date: bool,
     /// No invoice is set off until this many hours after it was saved.
     pub delay_hours: u16,
-    /// Lifts stay provisional until the cut-off, so that better loops can replace them. Only a trustline has this term.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub corrections: Option<bool>,
 }
 
 /// The fields that a firm sets. The others are omitted.
@@ -59,7 +56,7 @@ pub fn deserialize_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
 
 impl From<SetOffTerms> for SetOffControl {
     fn from(SetOffTerms { is_enabled, after_due_date, delay_hours }: SetOffTerms) -> Self {
-        Self { enabled: is_enabled, after_due_date, delay_hours, corrections: None }
+        Self { enabled: is_enabled, after_due_date, delay_hours }
     }
 }
 

@@ -88,6 +88,10 @@ pub struct Trustline {
     pub peer: TrustlineSide,
     /// The stricter of the two firms' set-off terms, which apply.
     pub set_off: SetOffControl,
+    /// Lifts stay provisional until the cut-off, because both firms allow that.
+    #[serde(default)]
+    #[schema(required)]
+    pub corrections: bool,
     /// Why the debt has not been set off in a loop, and when that can happen.
     // Only the answer of a node of an earlier release lacks it.
     #[schema(value_type = TrustlineClearing)]
@@ -164,6 +168,10 @@ pub struct TrustlineSide {
     pub clearable: Amount,
     /// When the firm allows set-offs.
     pub set_off: SetOffControl,
+    /// The firm lets a later lift restore what a lift has cancelled, until the cut-off.
+    #[serde(default)]
+    #[schema(required)]
+    pub corrections: bool,
     /// The firm's latest acceptance of the set-off clause.
     pub consent: Option<SetOffConsent>,
     /// The number that the firm gave as its own in a company or tax register.
@@ -194,7 +202,8 @@ impl TrustlineSide {
             held: state.get_held_amount(side),
             immature: state.get_immature_amount(side),
             clearable,
-            set_off: SetOffControl { corrections: Some(!forbids_corrections), ..(*set_off).into() },
+            set_off: (*set_off).into(),
+            corrections: !forbids_corrections,
             consent: consent.map(|consent| SetOffConsent {
                 accepted_at: to_timestamp(consent.accepted_at),
                 set_off: consent.terms.into(),
@@ -250,10 +259,8 @@ impl Trustline {
             receivables,
             payables,
             clearing: Some(clearing),
-            set_off: SetOffControl {
-                corrections: Some(state.allows_corrections()),
-                ..state.get_set_off_terms().into()
-            },
+            set_off: state.get_set_off_terms().into(),
+            corrections: state.allows_corrections(),
             pending_changes: list_pending_changes(node, link).flat_map(Document::get_settings).collect(),
             entry_count: state.head.entry_count,
             head_hash: state.head.hash,

@@ -23,7 +23,7 @@ test("shows a provisional set-off, finalizes it, and switches corrections off", 
 
   await bakery.clickButton("Change set-off terms");
   await bakery.submitDialog({ "Allow corrections": false }, "Save");
-  await waitUntil("the term is saved", async () => (await mill.node.getTrustline(id)).set_off.corrections === false);
+  await waitUntil("the term is saved", async () => !(await mill.node.getTrustline(id)).corrections);
   await bakery.waitForText("dd", "At once, without corrections");
 });
 

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { startFirm, startPair } from "./firm.js";
+import { waitUntil } from "./node.js";
 
 /** Starts a bakery with clearing off, in a cycle of 300.50 with a mill and a café. */
 async function startCycle() {
@@ -19,12 +20,23 @@ async function startCycle() {
   return bakery;
 }
 
+/** @param {import("./firm.js").Firm} firm Waits until the cycle of `startCycle` is cleared, and makes that final. */
+async function finalizeCycle({ node }) {
+  const loadItems = async () =>
+    /** @type {import("#api").Trustline[]} */ ((await node.sendRequest("GET", "/v1/trustlines")).items);
+  await waitUntil("the cycle is cleared", async () =>
+    (await loadItems()).every(({ provisional }) => provisional.endsWith("300.50")),
+  );
+  for (const { id } of await loadItems()) await node.sendRequest("POST", `/v1/trustlines/${id}/finalize`);
+}
+
 test("switches clearing on, and shows the set-off on the home page and as a notice", async () => {
   const bakery = await startCycle();
   await bakery.openSection("Set-offs");
   await bakery.waitForText(".muted", "Clearing is off");
   await bakery.clickButton("Clearing hours and switch");
   await bakery.submitDialog({ "Take part in clearing": true }, "Save");
+  await finalizeCycle(bakery);
   const notice = await bakery.downloadFile("Download", bakery.getRow("Set-off notices", /Mill.*300\.50/));
   assert.match(notice.text, /Mill-1/);
   assert.doesNotMatch(notice.text, /Café/);
@@ -90,6 +102,7 @@ test("sets clearing hours", async () => {
 test("downloads reports, and one firm's statements without the others' invoices", async () => {
   const bakery = await startCycle();
   await bakery.node.sendRequest("PUT", "/v1/clearing", { enabled: true });
+  await finalizeCycle(bakery);
   await bakery.waitForText(".figures", /Debt cleared300\.50.*Credit freed300\.50/);
   await bakery.openSection("Reports");
   assert.equal(await bakery.page.locator("h2").first().textContent(), "Set-off notices");

@@ -29,8 +29,32 @@ fn a_real_lift_appears_in_statements_that_verify() {
     let expected_total = json!({"receivable": "60.00", "payable": "60.00", "bilateral": "0.00"});
     wait_until("the loop is cleared", || mill.run_json(&["cleared"])["total"] == expected_total);
     wait_for_agreement(mill, bakery, trustlines[0]);
-    let table = get_stdout(mill.build_command(&["invoices", "--direction", "receivable"]));
-    assert!(table.lines().nth(1).unwrap().ends_with("100.00  40.00      partly_paid"), "{table}");
+    let describe_invoice = || {
+        let table = get_stdout(mill.build_command(&["invoices", "--direction", "receivable"]));
+        Vec::from_iter(table.lines().nth(1).unwrap().split_whitespace().skip(4)).join(" ")
+    };
+    let [own, other] = [mill, bakery].map(|node| node.get_trustline(trustlines[0]).unwrap());
+    assert_eq!(
+        [own.provisional, other.provisional, own.totals.receivable].map(|amount| amount.0),
+        [6_000, -6_000, 4_000]
+    );
+    assert_eq!(
+        (describe_invoice(), &mill.run_json(&["notices"])["items"]),
+        ("100.00 100.00 60.00 open".into(), &json!([]))
+    );
+    let text = get_stdout(mill.build_command(&["trustline", "Bakery"]));
+    assert!(text.contains("Provisional 60.00 is deducted") && text.contains("40.00 = 40.00 clearable"), "{text}");
+
+    mill.run_json(&["write-off", "Bakery"]);
+    assert_eq!(describe_invoice(), "100.00 40.00 0.00 partly_paid");
+    mill.run_json(&["write-off", "Bakery", "--undo"]);
+    assert_eq!(describe_invoice(), "100.00 100.00 60.00 open");
+    assert_eq!([(); 2].map(|()| bakery.run_json(&["finalize", "Mill"])["effect"].take()), ["new", "no_effect"]);
+    wait_for_agreement(mill, bakery, trustlines[0]);
+    assert_eq!(describe_invoice(), "100.00 40.00 0.00 partly_paid");
+    mill.run_json(&["set-off", "Farm", "--corrections", "off"]);
+    wait_until("the payable is final", || mill.get_trustline(trustlines[2]).unwrap().provisional.0 == 0);
+    assert!(!mill.get_trustline(trustlines[2]).unwrap().corrections);
 
     let [first, second] = [(mill, "Bakery"), (bakery, "Mill")]
         .map(|(node, peer)| node.run_json(&["statement", "counterparty", "--trustline", peer]));

@@ -69,13 +69,13 @@ export function parseSetOffValues({ enabled, after_due_date, delay_hours, ...oth
 }
 
 /** @param {SetOffControl} terms */
-export function describeSetOffTerms({ enabled, after_due_date, delay_hours, corrections }) {
+export function describeSetOffTerms({ enabled, after_due_date, delay_hours }, corrections = true) {
   if (!enabled) return "No set-offs";
   const conditions = [after_due_date && "the due date", delay_hours > 0 && formatCount(delay_hours, "hour")].filter(
     Boolean,
   );
   const start = conditions.length > 0 ? `Not before ${conditions.join(", nor before ")}` : "At once";
-  return corrections === false ? `${start}, without corrections` : start;
+  return corrections ? start : `${start}, without corrections`;
 }
 
 /**
@@ -123,7 +123,7 @@ export function createSetOffTermsButton(id) {
       {
         name: "corrections",
         type: "checkbox",
-        value: pending_changes.corrections ?? own.set_off.corrections,
+        value: pending_changes.corrections ?? own.corrections,
         hint: "A set-off stays provisional until midnight UTC, so that a better loop can replace it. That clears more.",
       },
     ],

@@ -125,10 +125,10 @@ function renderSummary(trustline) {
 function createSetOffTermsCard(trustline) {
   const { id, clearing, reserved, set_off, own, peer } = trustline;
   const describeSide = (/** @type {TrustlineSide} */ side) =>
-    `${describeSetOffTerms(side.set_off)}. ${side.consent ? `Consent recorded on ${formatTime(side.consent.accepted_at)}` : "No consent recorded"}`;
+    `${describeSetOffTerms(side.set_off, side.corrections)}. ${side.consent ? `Consent recorded on ${formatTime(side.consent.accepted_at)}` : "No consent recorded"}`;
   const debtor = trustline.balance.startsWith("-") ? own : peer;
   const facts = createFacts({
-    "In force": describeSetOffTerms(set_off),
+    "In force": describeSetOffTerms(set_off, trustline.corrections),
     Yours: describeSide(own),
     Theirs: describeSide(peer),
     "Can be set off now": formatAmount(clearing.amount),
