@@ -88,7 +88,7 @@ pub fn check_completeness(
         return Err(ReportError::NotFinal(to_civil_date(open_date)));
     }
     let may_lack_trustlines = options.is_recovering && scope.link.is_none();
-    if is_final && may_lack_trustlines && !options.allow_stale {
+    if may_lack_trustlines && (is_final || snapshot.trustlines.is_empty()) && !options.allow_stale {
         return Err(ReportError::Recovering);
     }
     let mut unconfirmed_count = 0;

@@ -1,13 +1,13 @@
 //! The books of running nodes, through the command line.
 
 use std::fs;
-use std::path::PathBuf;
 use std::process::{Command, Output};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use sinbrook_protocol::Amount;
 
+use crate::recovery::store_record;
 use crate::support::{
     TestNode, build_command, create_pair, get_error, launch_pair, open_trustline, wait_for_agreement, wait_until,
 };
@@ -98,34 +98,18 @@ fn exports_wait_for_stale_trustlines() {
 }
 
 #[test]
-fn a_node_detects_an_old_ledger_while_its_peer_is_absent() {
-    let ([mut node, mut peer], trustline) = launch_pair();
-    node.stop(Signal::TERM);
-    let is_ledger_file = |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("ledger.sqlite");
-    let list_ledger_files = |node: &TestNode| {
-        fs::read_dir(&node.data_directory).unwrap().map(|file| file.unwrap().path()).filter(is_ledger_file)
-    };
-    let old_files: Vec<_> = list_ledger_files(&node).map(|path| (fs::read(&path).unwrap(), path)).collect();
-    node.start();
-    node.post_invoice(trustline, "INV-1", "10").unwrap();
-    wait_for_agreement(&node, &peer, trustline);
+fn ended_periods_of_an_absent_peer_can_be_exported_once_a_holder_has_confirmed_the_disk() {
+    let (([mut node, mut peer], _), mut holder) = (launch_pair(), TestNode::launch("Farm"));
+    open_trustline(&node, &holder);
     peer.stop(Signal::TERM);
-    let start_and_read_attention = |node: &mut TestNode| {
-        node.start();
-        node.run_json(&["attention"])["items"][0].take()
-    };
-    node.stop(Signal::TERM);
-    let item = start_and_read_attention(&mut node);
-    assert!(
-        item["since"].is_string() && item.to_string().contains("Periods that have ended can be exported"),
-        "{item}"
-    );
-
-    node.stop(Signal::TERM);
-    list_ledger_files(&node).for_each(|path| fs::remove_file(path).unwrap());
-    old_files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
-    let item = start_and_read_attention(&mut node);
-    assert!(item.to_string().contains("ledger may be an old one"), "{item}");
+    store_record(&node);
+    [&mut holder, &mut node].into_iter().for_each(|node| _ = node.stop(Signal::TERM));
+    node.start();
+    let read_item = || node.run_json(&["attention"])["items"][0].take();
+    let item = read_item();
+    assert!(item["since"].is_string() && item.to_string().contains("ledger may be an old one"), "{item}");
+    holder.start();
+    wait_until("the disk is confirmed", || read_item().to_string().contains("Periods that have ended can be exported"));
 }
 
 #[test]

@@ -11,7 +11,7 @@ use sinbrook_protocol::TrustlineId;
 use crate::books::get_stdout;
 use crate::data_directory::{read_files, reset_directory, write_backup};
 use crate::disk_faults::{DiskFaults, compile_library};
-use crate::rollbacks::wait_for_question;
+use crate::recovery::store_record;
 use crate::support::{TestNode, create_pair, get_error, launch_pair, open_trustline, wait_for_agreement, wait_until};
 
 /// Sends an HTTP/1.0 request for `target`, and returns the response's header in lower case, and its unread body.
@@ -66,7 +66,6 @@ fn only_a_confirmed_export_with_the_full_token_moves_late_set_offs() {
     wait_for_agreement(&node, &peer, trustline);
     node.run_json(&["invoices"]);
     [&mut node, &mut peer].into_iter().for_each(|node| _ = node.stop(Signal::TERM));
-    fs::remove_file(node.data_directory.join("entry-counts.json")).unwrap();
     node.start();
 
     let (last_date, next_date) = (format_date(2), format_date(3));
@@ -123,9 +122,6 @@ fn set_off_that_returns_after_the_export_of_a_stale_trustline_stops_the_next_exp
         };
         assert_eq!(count_rows(&node, &["--to", &format_date(1), "--allow-stale"]), 0);
         peer.start();
-        if is_rolled_back {
-            wait_for_question(&node);
-        }
         post_bill(&node, &peer, trustline, "BILL-1");
         let (day, id) = (&*format_date(2), &*trustline.to_string());
         let query = [("layout", "xero"), ("from", day), ("to", day), ("trustline_id", id)];
@@ -228,6 +224,7 @@ fn moved_directory_of_an_old_restore_refuses_no_journal() {
     node.stop(Signal::TERM);
     reset_directory(&node, &[]);
     node.run_json(&["restore", &backup]);
+    node.reload_files();
     node.start();
     node.run_json(&["clearing", "on"]);
     node.stop(Signal::TERM);
@@ -264,6 +261,7 @@ fn export_after_a_restore_does_not_omit_a_newer_trustline_silently() {
     [&mut node, &mut peer].into_iter().for_each(|node| _ = node.stop(Signal::TERM));
     fs::remove_dir_all(&node.data_directory).unwrap();
     get_stdout(node.build_command(&["restore", backup_path.to_str().unwrap()]));
+    node.reload_files();
     node.start();
     let (header, body) = start_download(&node, "/v1/journal");
     let is_confirmed = header.contains("sinbrook-stale-trustline-count: 0\r");
@@ -286,62 +284,27 @@ fn export_after_a_restore_does_not_omit_a_newer_trustline_silently() {
 
 #[test]
 fn trustline_that_the_backup_has_closed_is_stale_after_the_restore() {
-    let ([mut node, mut peer], _) = launch_pair();
+    let (([mut node, mut peer], _), mut holder) = (launch_pair(), TestNode::launch("Farm"));
+    let other_trustline = open_trustline(&node, &holder);
     node.run_json(&["close", &peer.config.name]);
     let backup_path = node.data_directory.with_extension("backup");
     get_stdout(node.build_command(&["backup", backup_path.to_str().unwrap()]));
     peer.stop(Signal::TERM);
+    store_record(&node);
     node.stop(Signal::TERM);
     node.start();
-    assert!(start_download(&node, "/v1/journal").0.contains("sinbrook-stale-trustline-count: 0\r"));
+    wait_for_agreement(&node, &holder, other_trustline);
+    let is_complete = || start_download(&node, "/v1/journal").0.contains("sinbrook-stale-trustline-count: 0\r");
+    wait_until("the holder has confirmed the disk", is_complete);
 
-    node.stop(Signal::TERM);
+    [&mut node, &mut holder].into_iter().for_each(|node| _ = node.stop(Signal::TERM));
     fs::remove_dir_all(&node.data_directory).unwrap();
     get_stdout(node.build_command(&["restore", backup_path.to_str().unwrap()]));
+    node.reload_files();
     node.start();
     assert_eq!(get_error(node.client.get::<Value>("/v1/journal", &[])), (503, "catching_up".into()));
-    assert_eq!(node.run_json(&["invoices"])["stale_trustline_count"], 1);
-    assert!(start_download(&node, "/v1/journal?allow_stale=true").0.contains("sinbrook-stale-trustline-count: 1\r"));
-}
-
-#[test]
-fn entry_counts_beside_a_restored_backup_confirm_no_log() {
-    let ([mut node, mut peer], trustline) = launch_pair();
-    node.run_json(&["close", &peer.config.name]);
-    peer.stop(Signal::TERM);
-    node.stop(Signal::TERM);
-    let backup_path = node.data_directory.with_extension("backup");
-    get_stdout(node.build_command(&["backup", backup_path.to_str().unwrap()]));
-    for suffix in ["", "-wal", "-shm"] {
-        fs::remove_file(node.data_directory.join(format!("ledger.sqlite{suffix}"))).ok();
-    }
-    get_stdout(node.build_command(&["restore", backup_path.to_str().unwrap()]));
-    for _ in 0..2 {
-        node.start();
-        assert_eq!(get_error(node.client.get::<Value>("/v1/journal", &[])), (503, "catching_up".into()));
-        node.run_json(&["clearing", "on"]);
-        node.stop(Signal::TERM);
-    }
-
-    [&mut node, &mut peer].into_iter().for_each(TestNode::start);
-    wait_until("the logs are compared", || node.get_trustline(trustline).unwrap().synced);
-    [&mut peer, &mut node].into_iter().for_each(|node| _ = node.stop(Signal::TERM));
-    node.start();
-    assert_eq!(node.run_json(&["invoices"])["stale_trustline_count"], 0);
-}
-
-#[test]
-fn entry_counts_follow_a_ledger_without_books() {
-    let ([mut node, peer], trustline) = launch_pair();
-    node.stop(Signal::TERM);
-    for suffix in ["", "-wal", "-shm"] {
-        fs::remove_file(node.data_directory.join(format!("ledger.sqlite-books{suffix}"))).ok();
-    }
-    node.start();
-    node.post_invoice(trustline, "INV-1", "10").unwrap();
-    let expected = json!({trustline.to_string(): wait_for_agreement(&node, &peer, trustline).len()}).to_string();
-    let read_counts = || fs::read_to_string(node.data_directory.join("entry-counts.json")).unwrap();
-    wait_until("the invoice is counted", || read_counts() == expected);
+    assert_eq!(node.run_json(&["invoices"])["stale_trustline_count"], 2);
+    assert!(start_download(&node, "/v1/journal?allow_stale=true").0.contains("sinbrook-stale-trustline-count: 2\r"));
 }
 
 #[test]

@@ -19,6 +19,7 @@ use utoipa_axum::routes;
 use super::read_link_statuses;
 use crate::api::{ApiError, AppState, Json, Page, PageQuery, Path, Query};
 use crate::calendar::read_wall_clock;
+use crate::recovery::may_lack_trustlines;
 use crate::store::Reader;
 
 /// A page that says whether it may be incomplete.
@@ -62,6 +63,7 @@ pub(super) async fn read_page<T: Send + 'static>(
             })
             .filter(|status| status.is_stale)
             .count()
+            .max((trustline_id.is_none() && node.iter_links().next().is_none() && may_lack_trustlines(node)).into())
     };
     let (books, stale_trustline_count) = (state.books.clone(), state.engine.look_up(count_stale_trustlines).await);
     let query = move |ledger: &Reader| {
