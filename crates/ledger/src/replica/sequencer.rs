@@ -218,20 +218,15 @@ impl Replica {
     ) -> Result<(), Violation> {
         let mut last_booked_at = entries.last().map(|entry| entry.booked_at);
         for entry in entries {
-            if self.tail.front().is_some_and(|own| own.stored.entry != entry) {
-                self.drop_tail(effects);
-            }
-            if self.tail.is_empty() {
+            if self.tail.front().is_none_or(|own| own.stored.entry != entry) {
                 last_booked_at.take().into_iter().for_each(|time| self.handle_lost_entries(time, clocks, effects));
-                self.restore_backdating(&entry);
-                self.append_entry(entry, effects)?;
             }
-            self.confirm_next_entry(clocks, effects);
+            self.adopt_entry(entry, clocks, effects)?;
         }
         self.reconcile_logs(target, clocks, effects)
     }
 
-    /// Confirms `entry` of the recovery record, which the tail may have.
+    /// Confirms `entry`, which both ends have had, and which the tail may have.
     pub(super) fn adopt_entry(
         &mut self,
         entry: Entry,

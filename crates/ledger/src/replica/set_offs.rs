@@ -25,9 +25,10 @@ impl Replica {
     /// on an entry, a report or this end's outbox.
     pub fn propose_set_off(&mut self, clocks: Clocks, effects: &mut dyn Effects) -> Option<Duration> {
         let state = &self.record.state;
-        let due_time = self.find_set_off_time().filter(|_| self.may_propose_set_off())?;
         // No entry is booked before the last one, whatever the clocks show now.
-        let delay = due_time - clocks.booking_time.max(state.booked_at);
+        let delay = self.find_set_off_time().map(|time| time - clocks.booking_time.max(state.booked_at));
+        self.set_off_retry.take_if(|_| delay != Some(Duration::ZERO));
+        let delay = delay.filter(|_| self.may_propose_set_off())?;
         let delay = self.set_off_retry.map_or(delay, |retry| delay.max(retry.time - clocks.protocol_time));
         if !delay.is_zero() {
             return Some(delay);
