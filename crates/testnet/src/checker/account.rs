@@ -138,8 +138,7 @@ impl Account {
         self.admit_excess_debt();
         apply_credits(&mut self.items);
         let amount = self.sum_unlifted(Side::Sequencer).min(self.sum_unlifted(Side::Follower));
-        let last_sequence = if through_sequence == 0 { u64::MAX } else { through_sequence };
-        self.has_set_off = set_off_items(&mut self.items, amount, last_sequence);
+        self.has_set_off = set_off_items(&mut self.items, amount, through_sequence);
     }
 
     /// Finalizes what is past its cut-off, in one direction.

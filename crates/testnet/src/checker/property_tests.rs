@@ -122,7 +122,7 @@ fn assert_rows_explain_state(state: &TrustlineState, rows: &BTreeMap<(Queue, Pos
         }
     }
     let debts = Side::ALL.map(|debtor| {
-        remainders[debtor.get_opposite()] - state.get_provisional_amount(debtor) - state.get_over_limit_amount(debtor)
+        remainders[debtor.get_opposite()] - state.get_provisional_amount(debtor) - state.get_over_limit_amount(debtor).max(Amount::ZERO)
     });
     assert_eq!(debts[0] - debts[1], state.get_debt(Side::ALL[0]));
     assert_eq!(held_amounts.0, Side::ALL.map(|debtor| state.get_held_amount(debtor)));
@@ -211,15 +211,6 @@ fn run_sequence(seed: u64, upgrade_steps: [u64; 2]) -> u64 {
             let expected = [account.get_debt(side), account.lifts.sum_provisional(side), cancel, restore];
             let amounts = [state.get_debt(side), state.get_provisional_amount(side), capacity.cancel, capacity.restore];
             assert_eq!(amounts, expected.map(|amount| Amount(amount as i64)), "seed {seed}, {side:?}: {entry:?}");
-        }
-        if std::env::var("TRACE").is_ok() {
-            println!(
-                "{seed} {} {:?} {:?} {:?}",
-                state.head.entry_count,
-                entry.booked_at.0 as f64 / 86400e6,
-                entry.get_author(),
-                entry.operation
-            );
         }
     }
     assert_eq!(list_rows(&state, &store.table), list_rows(&replay.into_state(), &RowTable::default()), "seed {seed}");
