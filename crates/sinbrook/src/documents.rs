@@ -207,6 +207,11 @@ pub fn add_advice(error: ClientError) -> anyhow::Error {
         ClientError::Api { code, message, .. } if code == ErrorCode::NeedsConfirmation.get_name() => {
             anyhow!("{message}; repeat the command with --yes to record it anyway")
         }
+        ClientError::Api { code, message, .. } if code == ErrorCode::PossibleDuplicate.get_name() => {
+            anyhow!(
+                "{message}; repeat the command with --yes to record it, or with --duplicate to only end the announcement"
+            )
+        }
         error => error.into(),
     }
 }

@@ -98,7 +98,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Transfers { all, list } => {
             let columns =
                 ["id", "value_date", "peer_name", "amount", "reference", "invoices", "resolutions", "message"];
-            list.print_list("/v1/transfers", &json!({"all": all}), &columns)
+            list.print_list("/v1/transfers", &json!({"state": all.then_some("all")}), &columns)
         }
         Command::ResolveTransfer { id, resolution, amount, yes, limit, action } => {
             ensure!(id.bytes().all(|byte| byte.is_ascii_hexdigit()), "{id:?} is no id of `sinbrook transfers`");

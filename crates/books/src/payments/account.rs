@@ -74,6 +74,8 @@ pub struct Account<'a> {
     pub(super) view: &'a AccountView,
     pub(super) state: &'a TrustlineState,
     pub(super) log: &'a mut dyn AccountLog,
+    /// The numbers of this firm's saved payments by their digits other than 0, once a typed payment has needed them.
+    pub(super) payment_numbers: Option<BTreeMap<Vec<u8>, Vec<String>>>,
     /// The queued and the planned documents.
     unsaved: BTreeMap<(DocumentKind, String), Document>,
 }
@@ -110,7 +112,14 @@ impl AccountView {
     /// Runs `query` on the account that this view and `logs` describe.
     pub fn read<T>(&self, logs: &impl LogReader, query: impl FnOnce(&mut Account) -> T) -> Result<T, ReportError> {
         logs.read_account(self.link, |state, log| {
-            let mut account = Account { is_debt_confirmed: false, view: self, state, log, unsaved: BTreeMap::new() };
+            let mut account = Account {
+                is_debt_confirmed: false,
+                view: self,
+                state,
+                log,
+                payment_numbers: None,
+                unsaved: BTreeMap::new(),
+            };
             self.queued_documents.iter().for_each(|document| account.add_document(document.clone()));
             query(&mut account)
         })

@@ -49,21 +49,11 @@ struct Row {
     transaction: BankTransaction,
 }
 
-/// What becomes of an [`ArchivedTransfer`].
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Conversion {
-    /// The log or the outbox has it already.
-    Done,
-    /// This question replaces it.
-    Question(Document),
-    /// Its document is missing, but the peer may have it.
-    AwaitsCatchUp,
-}
-
 impl Account<'_> {
-    /// Converts `transfer`. The number of its question is fixed, so a repeat after a kill or a restore adds nothing.
-    pub fn convert_transfer(&mut self, transfer: &ArchivedTransfer) -> Conversion {
-        let Some(Row { transaction }) = transfer.rows.first() else { return Conversion::Done };
+    /// Returns the question that replaces `transfer`, or the releases of its holds once it is decided. The numbers are
+    /// fixed, so a repeat after a kill or a restore adds nothing. It is `None` while the peer may have a missing document.
+    pub fn convert_transfer(&mut self, transfer: &ArchivedTransfer) -> Option<Vec<Document>> {
+        let Some(Row { transaction }) = transfer.rows.first() else { return Some(Vec::new()) };
         let (label, kind, origin) = match transaction.amount > Amount::ZERO {
             true => (CREDIT_LABEL, DocumentKind::Payment, CreditOrigin::UnclearCredit),
             false => (RETURN_LABEL, DocumentKind::Invoice, CreditOrigin::UnclearDebit),
@@ -74,7 +64,8 @@ impl Account<'_> {
             format!("{}{}{suffix}", format_prefix(label, transaction.value_date, transaction.amount), transfer.id);
         let mut has_document = |kind, number: &String| self.find_own_document(kind, number).is_some();
         if has_document(DocumentKind::PendingCredit, &number) {
-            return Conversion::Done;
+            let is_decided = [kind, DocumentKind::Dismissal].into_iter().any(|kind| has_document(kind, &number));
+            return Some(if is_decided { self.list_releases(&transfer.id) } else { Vec::new() });
         }
         let rest = transfer.amount.abs() - Amount::sum_capped(transfer.parts.iter().map(|part| part.amount.abs()));
         let is_rest_recorded = transfer.document.iter().chain([&number]).any(|number| has_document(kind, number));
@@ -85,7 +76,7 @@ impl Account<'_> {
         if !self.view.has_caught_up
             && (lost_amount > Amount::ZERO || (transfer.document.is_some() && !is_rest_recorded))
         {
-            return Conversion::AwaitsCatchUp;
+            return None;
         }
         let mut cause = "an earlier release has listed it".to_owned();
         if let Some(currency) = transaction.currency.as_ref().filter(|_| transfer.is_foreign && !is_rest_recorded) {
@@ -94,12 +85,12 @@ impl Account<'_> {
                 .max(Amount(1));
         }
         if amount <= Amount::ZERO {
-            return Conversion::Done;
+            return Some(self.list_releases(&transfer.id));
         }
         let text = Some(format_text(&cause, transfer.is_from_peer.then_some(&transaction.reference)));
         let invoices = transfer.invoices.iter().take(MAX_NAMED_INVOICES).cloned().collect();
         let (amount, day) = (amount.min(Amount::MAX), to_protocol_date(transaction.booking_date));
         let body = DocumentBody::PendingCredit(PendingCredit { amount, day, invoices, origin, text });
-        Conversion::Question(Document { number, body })
+        Some(vec![Document { number, body }])
     }
 }

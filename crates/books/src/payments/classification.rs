@@ -12,6 +12,8 @@ use crate::table::denotes_currency;
 
 /// Starts the cause of a doubt about a row whose amount is not in the firm's currency.
 pub(super) const FOREIGN_CAUSE: &str = "it is in another currency";
+/// The cause of a doubt about a row that is listed on several trustlines.
+pub(super) const SHARED_CAUSE: &str = "it may pay the invoices of several firms";
 
 /// What a transaction is to one trustline.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -98,7 +100,7 @@ impl<'a> Classifier<'a> {
             let doubt = self.describe_currency(transaction).or(transaction.ambiguity.clone()).or_else(|| {
                 let is_supplier = self.relations[&part.link].is_supplier;
                 Some(String::from(match () {
-                    () if is_shared => "it may pay the invoices of several firms",
+                    () if is_shared => SHARED_CAUSE,
                     () if !part.is_from_peer => "its payer may be another firm",
                     () if is_supplier && names_nothing => "it names no invoice, and may be a supplier's refund",
                     () => return None,

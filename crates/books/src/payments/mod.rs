@@ -14,7 +14,7 @@ mod transfers;
 mod typed;
 
 pub use account::{Account, AccountLog, AccountView, FirmView, LogReader, build_posted_through};
-pub use archive::{ArchivedTransfer, Conversion};
+pub use archive::ArchivedTransfer;
 pub use statement::{
     BankEffect, BankReport, MatchedTransaction, PlannedDocument, StatementOptions, StatementPlan, plan_statements,
 };

@@ -191,13 +191,15 @@ pub fn plan_statements(
 fn describe_days(firm: &FirmView, posted_through: Option<Date>, gap_days: &[Date]) -> Option<String> {
     Some(match (firm.source, posted_through, gap_days.iter().min()) {
         (_, _, Some(day)) => format!(
-            "The files start after {day}, so the credits of {} trustlines are only pending. Import a statement that \
-             starts by that day, or add --from {day} if these files cover it.",
+            "the files start after {day}, so no day is posted on {} trustlines and their credits are only pending; \
+             import a statement that starts by that day, or set --from to {day} if these files cover it",
             gap_days.len()
         ),
-        (Source::Bank, None, _) => "The credits are only pending. Add --posted-through DAY to book whole days.".into(),
-        (Source::Typed, ..) => "The source is typed, so no credit is booked. Record each with `confirm-payment \
-                                --transfer ID`, or choose `sinbrook source bank --from DAY`."
+        (Source::Bank, None, _) => {
+            "the credits are only pending until you confirm their days with --posted-through".into()
+        }
+        (Source::Typed, ..) => "the source of payments is typed, so each credit awaits your decision; the source bank \
+                                books them by itself"
             .into(),
         _ => return None,
     })
@@ -341,11 +343,11 @@ impl AccountPlanner<'_, '_> {
         let numbers = Vec::from_iter(rows.iter().map(|row| format_number(prefix, id, &row.key)));
         // Another file may have printed these rows differently.
         let mut other_count = decided.len() - numbers.iter().filter(|number| decided.contains(*number)).count();
-        let mut new_count = 0;
+        let (mut new_count, booked_count) = (0, rows.iter().filter(|row| !row.is_cancelled).count());
         for (row, number) in rows.iter().zip(numbers) {
             let is_pending = reported.contains(&number);
             let action = if row.is_cancelled {
-                self.plan_cancellation(row, recorded.contains(&number));
+                self.plan_cancellation(row, recorded.len() > booked_count);
                 continue;
             } else if decided.contains(&number) || self.options.archived_keys.contains(&row.key) {
                 Action::Skip("an earlier import has it")
@@ -405,11 +407,11 @@ impl AccountPlanner<'_, '_> {
         }
     }
 
-    /// Asks about a cancelled credit that `is_recorded` as a payment.
-    fn plan_cancellation(&mut self, row: &Row, is_recorded: bool) {
+    /// Asks about a cancelled credit, if its day and amount have more payments than its file has booked rows.
+    fn plan_cancellation(&mut self, row: &Row, has_payment: bool) {
         let prefix = row.prefix.replacen(CREDIT_LABEL, RETURN_LABEL, 1);
-        let number = format_number(&prefix, self.account.view.id, &format!("{} cancelled", row.key));
-        if is_recorded && self.account.find_own_document(DocumentKind::PendingCredit, &number).is_none() {
+        let number = format_number(&prefix, self.account.view.id, &format!("cancelled {prefix}"));
+        if has_payment && self.account.find_own_document(DocumentKind::PendingCredit, &number).is_none() {
             let cause = "it is booked, but a later file shows it as cancelled";
             self.apply_action(row, number, Action::Report(CreditOrigin::UnclearDebit, cause.into()));
         }

@@ -1,5 +1,8 @@
 //! The payments and credit notes that the owner or an ERP types. The source of the account decides what they become.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::ledger::{
@@ -9,6 +12,7 @@ use sinbrook_protocol::ledger::{
 use sinbrook_protocol::{Amount, TrustlineId};
 use utoipa::ToSchema;
 
+use super::classification::SHARED_CAUSE;
 use super::numbers::{CREDIT_LABEL, format_number, format_prefix};
 use super::{Account, FirmView, Resolution, Transfer};
 use crate::calendar::to_protocol_date;
@@ -60,7 +64,7 @@ pub struct PaymentRequest {
     pub value_date: Option<Date>,
     /// The id of the open transfer that it records, in full or in part.
     pub transfer: Option<String>,
-    /// The answer to `needs_confirmation`.
+    /// The answer to `possible_duplicate` or `needs_confirmation`.
     pub decision: Option<PaymentDecision>,
 }
 
@@ -83,6 +87,9 @@ pub enum PaymentError {
     /// The request may be a mistake. [`PaymentDecision::Record`] says that it is none.
     #[error("{0}")]
     NeedsConfirmation(String),
+    /// A payment with that amount and number has followed the announcement without naming it.
+    #[error("payment {1:?} of {0} followed the announcement, and may record its money")]
+    PossibleDuplicate(Amount, String),
     /// No trustline has had a transfer with that id.
     #[error("there is no transfer {0:?}")]
     UnknownTransfer(String),
@@ -134,6 +141,8 @@ impl Account<'_> {
         };
         if let Some(transfer) = &transfer {
             self.fill_from_transfer(&mut request, transfer)?;
+        } else {
+            self.match_reference(&mut request)?;
         }
         let (source, is_confirmed) = (self.view.get_source().0, request.decision.is_some());
         let earlier = self.find_own_document(DocumentKind::Payment, &request.number);
@@ -214,11 +223,42 @@ impl Account<'_> {
         )))
     }
 
+    /// Gives `request` the spelling of an earlier payment with its reference, as `TX-77` for `tx 77`.
+    fn match_reference(&mut self, request: &mut PaymentRequest) -> Result<(), PaymentError> {
+        let list_digits = |number: &str| Vec::from_iter(number.bytes().filter(|byte| (b'1'..=b'9').contains(byte)));
+        let (key, digits) = (get_number_key(&request.number), list_digits(&request.number));
+        let saved = self.payment_numbers.get_or_insert_with(|| {
+            let mut numbers = BTreeMap::<_, Vec<_>>::new();
+            for (number, _) in self.log.list_numbers(self.view.side, DocumentKind::Payment, "", usize::MAX) {
+                numbers.entry(list_digits(&number)).or_default().push(number);
+            }
+            numbers
+        });
+        let mut numbers = saved.get(&digits).cloned().unwrap_or_default();
+        let unsaved = self.iter_unsaved().filter(|document| document.get_kind() == DocumentKind::Payment);
+        numbers.extend(unsaved.filter(|other| list_digits(&other.number) == digits).map(|other| other.number.clone()));
+        numbers.retain(|number| get_number_key(number) == key);
+        let Some(number) = numbers.first().filter(|_| !numbers.contains(&request.number)) else { return Ok(()) };
+        let amount = self.find_own_document(DocumentKind::Payment, number).and_then(|earlier| earlier.get_amount());
+        if request.amount.is_none() || request.amount == amount {
+            request.number.clone_from(number);
+        } else if request.decision.is_none() {
+            return Err(PaymentError::NeedsConfirmation(format!(
+                "payment {number:?} has this reference and another amount"
+            )));
+        }
+        Ok(())
+    }
+
     fn fill_from_transfer(&mut self, request: &mut PaymentRequest, transfer: &Transfer) -> Result<(), PaymentError> {
         transfer.check_resolution(Resolution::Record)?;
         let amount = transfer.choose_amount(request.amount)?;
         if transfer.currency.is_none() && amount > transfer.amount && request.decision.is_none() {
             let message = format!("amount {amount} exceeds the {} of transfer {}", transfer.amount, transfer.id);
+            return Err(PaymentError::NeedsConfirmation(message));
+        }
+        if request.amount.is_none() && request.decision.is_none() && transfer.message == SHARED_CAUSE {
+            let message = format!("transfer {} is listed for several firms; give this firm's amount", transfer.id);
             return Err(PaymentError::NeedsConfirmation(message));
         }
         (request.number, request.amount) = (transfer.number.clone(), Some(amount));
@@ -279,45 +319,56 @@ impl Account<'_> {
             request.invoices = announcement.get_named_invoices().to_vec();
         }
         let held_amount = self.state.get_hold_amount(peer, number, self.log);
-        // The ledger refuses the payment of a released or confirmed announcement, and says why.
-        let key = DocumentKey { issuer: peer, kind: DocumentKind::Release, number: number.clone() };
-        let is_ended = self.log.find_document(&key).is_some();
-        let is_followed = || {
-            let payments = self.log.list_numbers(self.view.side, DocumentKind::Payment, "", usize::MAX);
-            payments.iter().any(|(_, other)| *other > sequence)
-        };
         let question = match request.amount {
-            _ if request.decision.is_some() || is_ended => None,
+            // The ledger refuses the payment of an ended announcement, and says why.
+            _ if request.decision.is_some() || held_amount == Amount::ZERO => None,
             Some(amount) if amount > total + total => {
                 Some(format!("amount {amount} is over twice the announced {total}"))
             }
-            // With a smaller amount, the owner has taken the earlier payments into account.
-            amount if amount.is_none_or(|amount| amount > held_amount) && held_amount < total && is_followed() => {
-                Some(format!(
-                    "{total} was announced, but later credits have left only {held_amount} of it open, and a payment may \
-                 record this money already. Give the amount that no payment records"
-                ))
-            }
-            _ => None,
+            // The owner has taken the earlier instalments into account.
+            Some(amount) if amount <= held_amount && held_amount < total => None,
+            _ => match self.find_later_payment(&announcement, sequence) {
+                Some(payment) => {
+                    return Err(PaymentError::PossibleDuplicate(
+                        payment.get_amount().unwrap_or_default(),
+                        payment.number,
+                    ));
+                }
+                None => None,
+            },
         };
         request.amount.get_or_insert(total);
         question.map_or(Ok(()), |message| Err(PaymentError::NeedsConfirmation(message)))
     }
 
-    /// Returns the document that ends the announcement of `request`, because the latest payment has its money.
+    /// Returns the latest payment after `announcement`, which has `sequence`, that names no announcement and is not only
+    /// for other invoices.
+    fn find_later_payment(&mut self, announcement: &Document, sequence: u64) -> Option<Document> {
+        let announced = announcement.get_named_invoices();
+        let may_record = |payment: &Document| {
+            let named = payment.get_named_invoices();
+            let shares_invoice =
+                named.is_empty() || announced.is_empty() || named.iter().any(|number| announced.contains(number));
+            payment.get_kind() == DocumentKind::Payment && payment.get_announcement().is_none() && shares_invoice
+        };
+        let mut saved = self.log.list_numbers(self.view.side, DocumentKind::Payment, "", usize::MAX);
+        saved.retain(|(_, other)| *other > sequence);
+        saved.sort_by_key(|(_, other)| Reverse(*other));
+        let unsaved = self.iter_unsaved().find(|payment| may_record(payment)).cloned();
+        let mut payments = saved.iter().filter_map(|(number, _)| self.find_own_document(DocumentKind::Payment, number));
+        unsaved.or_else(|| payments.find(may_record))
+    }
+
+    /// Returns the document that ends the announcement of `request`, because a later payment has its money.
     fn build_acknowledgement(&mut self, request: PaymentRequest) -> Result<Document, PaymentError> {
         let announcement =
             request.announcement.ok_or(PaymentError::Invalid("duplicate needs an announcement".into()))?;
-        self.find_announcement(&announcement)?;
+        let (hold, sequence) = self.find_announcement(&announcement)?;
         if let Some(earlier) = self.find_own_document(DocumentKind::Release, &request.number) {
             return Ok(earlier);
         }
-        let saved = self.log.list_numbers(self.view.side, DocumentKind::Payment, "", usize::MAX).into_iter();
-        let unsaved = self.iter_unsaved().filter(|document| document.get_kind() == DocumentKind::Payment);
-        let payment = unsaved.last().map(|document| document.number.clone());
-        let payment = payment.or(saved.max_by_key(|(_, sequence)| *sequence).map(|(number, _)| number));
-        let payment =
-            payment.ok_or(PaymentError::Invalid("this trustline has no payment that may record it".into()))?;
+        let payment = self.find_later_payment(&hold, sequence).map(|payment| payment.number);
+        let payment = payment.ok_or(PaymentError::Invalid("no payment since the announcement may record it".into()))?;
         Ok(Document { number: request.number, body: DocumentBody::Acknowledgement { announcement, payment } })
     }
 }

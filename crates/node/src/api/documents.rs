@@ -39,7 +39,7 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 #[utoipa::path(post, path = "/v1/documents", tag = "documents", params(IssueQuery), request_body = DocumentRequest,
     responses(
     (status = "2XX", description = "As for an invoice", body = Receipt),
-    (status = 409, description = "`conflict`, or for a credit `needs_confirmation`",
+    (status = 409, description = "`conflict`, or for a credit `possible_duplicate` or `needs_confirmation`",
         body = super::ErrorBody),
     (status = 422, description = "`over_limit`, `over_own_limit` if `raise_limit` alone would help, or invalid",
         body = super::ErrorBody)))]

@@ -17,7 +17,7 @@ pub struct ErrorDetail {
     /// A stable identifier. Later releases may add to these: `already_sent`, `bad_request`, `catching_up`, `conflict`,
     /// `cursor_expired`, `hold_ended`, `internal`, `invalid`, `invitation_refused`, `method_not_allowed`,
     /// `needs_confirmation`, `not_final`, `not_found`, `not_open`, `outbox_full`, `over_limit`, `over_own_limit`,
-    /// `overloaded`, `read_only`, `request_timeout`, `too_large`, `too_many_connections`,
+    /// `overloaded`, `possible_duplicate`, `read_only`, `request_timeout`, `too_large`, `too_many_connections`,
     /// `unauthorized`, `unconfirmed_layout`, `unknown_trustline`, `unreachable`.
     pub code: String,
     /// The cause, for people.
@@ -76,7 +76,10 @@ impl From<ServiceError> for ApiError {
     fn from(error: ServiceError) -> Self {
         let status = match error.code {
             ErrorCode::NotFound => StatusCode::NOT_FOUND,
-            ErrorCode::Conflict | ErrorCode::HoldEnded | ErrorCode::NeedsConfirmation => StatusCode::CONFLICT,
+            ErrorCode::Conflict
+            | ErrorCode::HoldEnded
+            | ErrorCode::NeedsConfirmation
+            | ErrorCode::PossibleDuplicate => StatusCode::CONFLICT,
             ErrorCode::Invalid
             | ErrorCode::NotOpen
             | ErrorCode::OverLimit

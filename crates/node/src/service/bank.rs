@@ -78,7 +78,7 @@ impl Service {
             {
                 attestations.swap_remove(index);
                 warnings.insert(format!(
-                    "No day is posted for {}, because a document was refused.",
+                    "no day is posted for {}, because a document was refused",
                     peer_names[link.get_index()]
                 ));
             }
@@ -98,7 +98,7 @@ impl Service {
         }
         let errors = links.into_iter().zip(results).filter_map(|(link, result)| Some((link, result.err()?)));
         warnings.extend(
-            errors.map(|(link, error)| format!("No day is posted for {}: {error}.", peer_names[link.get_index()])),
+            errors.map(|(link, error)| format!("no day is posted for {}: {error}", peer_names[link.get_index()])),
         );
         reports.iter_mut().for_each(|report| report.warnings.extend(warnings.iter().cloned()));
         Ok(reports)

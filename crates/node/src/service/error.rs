@@ -24,6 +24,7 @@ pub enum ErrorCode {
     OverLimit,
     OverOwnLimit,
     Overloaded,
+    PossibleDuplicate,
     UnknownTrustline,
 }
 
@@ -43,6 +44,7 @@ impl ErrorCode {
             Self::OverLimit => "over_limit",
             Self::OverOwnLimit => "over_own_limit",
             Self::Overloaded => "overloaded",
+            Self::PossibleDuplicate => "possible_duplicate",
             Self::UnknownTrustline => "unknown_trustline",
         }
     }
@@ -96,6 +98,7 @@ impl From<PaymentError> for ServiceError {
         let code = match error {
             PaymentError::Invalid(_) => ErrorCode::Invalid,
             PaymentError::NeedsConfirmation(_) => ErrorCode::NeedsConfirmation,
+            PaymentError::PossibleDuplicate(..) => ErrorCode::PossibleDuplicate,
             PaymentError::UnknownTransfer(_) => ErrorCode::NotFound,
             PaymentError::Resolved(_) => ErrorCode::Conflict,
             PaymentError::CatchingUp => ErrorCode::CatchingUp,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Deserialize;
-use sinbrook_books::payments::{ArchivedTransfer, Conversion, PaymentRequest, Resolution, Transfer};
+use sinbrook_books::payments::{ArchivedTransfer, PaymentRequest, Resolution, Transfer};
 use sinbrook_books::report::Search;
 use sinbrook_protocol::{Amount, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
@@ -29,9 +29,23 @@ pub struct TransferFilter {
     #[serde(default)]
     #[param(value_type = Option<String>, required = false)]
     pub search: Search,
-    /// Also those that need no decision, because the source will end them.
+    /// Which transfers to list.
     #[serde(default)]
-    pub all: bool,
+    #[param(inline)]
+    pub state: TransferState,
+}
+
+/// A kind of open transfers.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum TransferState {
+    /// Those that stay until the owner decides.
+    #[default]
+    Undecided,
+    /// Those that the source will end, and this firm's own debits.
+    Pending,
+    /// Both.
+    All,
 }
 
 /// The owner's decision about a transfer.
@@ -67,7 +81,10 @@ impl Service {
                     &transfer.reference,
                     &transfer.invoices.join(" "),
                 ];
-                if (filter.all || transfer.needs_decision) && filter.search.is_match(texts.map(String::as_str)) {
+                if filter.state
+                    != if transfer.needs_decision { TransferState::Pending } else { TransferState::Undecided }
+                    && filter.search.is_match(texts.map(String::as_str))
+                {
                     newest.insert((Reverse(transfer.value_date), transfer.id.clone()), transfer);
                 }
                 if newest.len() > offset.saturating_add(limit) {
@@ -209,12 +226,10 @@ impl Service {
             for view in views {
                 let transfers = by_trustline.entry(view.id).or_default();
                 view.read(ledger, |account| {
-                    transfers.retain(|transfer| match account.convert_transfer(transfer) {
-                        Conversion::Question(question) => {
-                            questions.push((view.link, question));
-                            false
-                        }
-                        conversion => conversion == Conversion::AwaitsCatchUp,
+                    transfers.retain(|transfer| {
+                        let documents = account.convert_transfer(transfer);
+                        questions.extend(documents.iter().flatten().map(|document| (view.link, document.clone())));
+                        documents.is_none()
                     });
                 })
                 .map_err(ServiceError::internal)?;

@@ -78,7 +78,8 @@ test("never reports a repeat as saved", async () => {
 
   const announcement = { "Bank reference": "T-1", Amount: "300" };
   await bakery.sendDocument("Announce payment", announcement);
-  await bakery.clickButton("Release");
+  await bakery.clickButton("Withdraw announcement");
+  await bakery.submitDialog({ "This payment was not sent, or has come back": true }, "Withdraw");
   await bakery.waitForText(".toast:has(.saved)", "Release T-1");
   await bakery.sendDocument("Announce payment", announcement);
   await bakery.waitForText("dialog .error", /ended/);

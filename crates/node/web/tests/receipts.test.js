@@ -22,16 +22,6 @@ test("reports the repeat of a queued payment as a repeat", async () => {
   assert.equal((await mill.node.getTrustline(id)).pending_count, 1);
 });
 
-test("names the open transfer that a typed payment records", async () => {
-  const { mill, bakery } = await startWithInvoice();
-  await mill.previewStatement("Bakery,75,Thanks");
-  await mill.clickButton("Hold these invoices");
-  await mill.getCard("Result").waitFor();
-  await mill.showTrustline(bakery);
-  await mill.sendDocument("Record payment", { "Bank reference": "T-1", Amount: "75" });
-  await mill.waitForText(".toast:has(.saved)", /Payment T-1 is recorded at both firms\. It records .*75\.00/);
-});
-
 test("proposes the whole amount of an announcement for three invoices", async () => {
   const { mill, bakery, id } = await startPair();
   const amounts = { "M-1": "100", "M-2": "300", "M-3": "500" };

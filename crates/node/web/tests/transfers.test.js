@@ -1,35 +1,33 @@
-// Record payment and Confirm receipt book one transfer once.
+// Bank statements, and the decisions about their rows.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { startWithInvoice } from "./firm.js";
+import { startPair, startWithInvoice, TODAY } from "./firm.js";
 
 const TRANSFERS = "Bank transfers to decide";
+
+test("books the credits of a bank statement only once its days are confirmed", async () => {
+  const { mill, id } = await startWithInvoice();
+  mill.node.runCommand("source", "bank", "--from", TODAY);
+  await mill.previewStatement("Bakery,400,M-1", "Bakery,8,Thanks", "Tenant,70,Rent");
+  await mill.waitForText(".totals", "Pending 2 rows, 408.00");
+  await mill.page.getByLabel("Complete through").fill(TODAY);
+  await mill.clickButton("Confirm these days");
+  await mill.clickButton("Record 2 payments");
+  await mill.waitForText(".totals", "Saved 2 rows, 408.00");
+  assert.equal((await mill.node.getTrustline(id)).balance, "592.00");
+});
 
 test("records a short transfer as the payment of its announcement", async () => {
   const { mill, bakery, id } = await startWithInvoice();
   await bakery.node.issueDocument(id, "announcement", "T-1", { amount: "500" });
   await mill.previewStatement("Bakery,485,T-1");
-  await mill.clickButton("Hold these invoices");
-  await mill.sendDocument("Record payment", {}, mill.getRow("Result", /T-1.*Unmatched/));
-  await mill.waitForText(".totals", "Already saved 1 row, 485.00");
+  await mill.clickButton("Import");
+  await mill.page.getByRole("link", { name: "Decide the unmatched rows" }).click();
+  await mill.sendDocument("Record payment", {}, mill.getRow(TRANSFERS, "T-1"));
+  await mill.waitForText(".toast:has(.saved)", "It records transfer");
   assert.deepEqual((await mill.node.sendRequest("GET", "/v1/holds")).items, []);
   assert.equal((await mill.node.getTrustline(id)).balance, "515.00");
-});
-
-test("asks before it confirms an announcement whose money was recorded from a preview", async () => {
-  const { mill, bakery, id } = await startWithInvoice();
-  await bakery.node.issueDocument(id, "announcement", "T-1", { amount: "500" });
-  await mill.previewStatement("Bakery,485,T-1");
-  await mill.sendDocument("Record payment", {}, mill.getRow("Preview", /T-1.*Unmatched/));
-  await mill.waitForText(".totals", "Already saved 1 row, 485.00");
-  await mill.showTrustline(bakery);
-  await mill.clickButton("Confirm receipt");
-  await mill.submitDialog({}, "Confirm");
-  await mill.waitForText("dialog", /may be the same money as payment.*of 485\.00/);
-  await mill.page.getByLabel("It is").selectOption("duplicate");
-  await mill.submitDialog({}, "Confirm");
-  await mill.waitForText(".figure", /515\.00\s*0\.00 held/);
 });
 
 test("accepts the announced amount after a credit note, and asks about ten times as much", async () => {
@@ -40,7 +38,7 @@ test("accepts the announced amount after a credit note, and asks about ten times
   await mill.showTrustline(bakery);
   await mill.clickButton("Confirm receipt");
   await mill.submitDialog({ Amount: "2200" }, "Confirm");
-  await mill.waitForText("dialog", /far above the expected 220\.00/);
+  await mill.waitForText("dialog", /over twice the announced 220\.00/);
   await mill.submitDialog({}, "Cancel");
   await mill.clickButton("Confirm receipt");
   await mill.submitDialog({ Amount: "220" }, "Confirm");
@@ -51,24 +49,52 @@ test("pays the invoice that another payer names, and restores the debt after a r
   const { mill, id } = await startWithInvoice();
   await mill.node.issueDocument(id, "invoice", "M-2", { amount: "200" });
   await mill.previewStatement("J. Baker,200,M-2", "J. Baker,-203,Reversal M-2");
-  await mill.clickButton("Hold these invoices");
+  await mill.clickButton("Import");
   await mill.getCard("Result").waitFor();
   await mill.openSection("Home");
-  await mill.clickButton("Review", mill.getRow("Needs attention", "need a decision: 2"));
+  await mill.clickButton("Review", mill.getRow("Needs attention", "decision"));
   await mill.sendDocument("Record payment", {}, mill.getCard(TRANSFERS));
-  await mill.clickButton("Record anyway");
   await mill.getRow("Saved documents", /M-2.*Paid/).waitFor();
-  await mill.clickButton("Returned", mill.getRow(TRANSFERS, "Reversal"));
-  await mill.submitDialog({}, "Confirm");
+  await mill.clickButton("Returned", mill.getCard(TRANSFERS));
+  await mill.submitDialog({ Amount: "200" }, "Confirm");
   await mill.getCard(TRANSFERS).waitFor({ state: "hidden" });
   assert.equal((await mill.node.getTrustline(id)).balance, "1200.00");
 });
 
-test("posts a statement whose rows are all skipped, so that a later invoice is held", async () => {
+test("ends a pending bank credit once all payments of its day are typed", async () => {
   const { mill, id } = await startWithInvoice();
-  await mill.previewStatement("J Smith,500,INV-1001");
-  await mill.clickButton("Remember skipped rows");
+  await mill.previewStatement("Bakery,75,Thanks");
+  await mill.clickButton("Import");
   await mill.getCard("Result").waitFor();
-  await mill.node.issueDocument(id, "invoice", "INV-1001", { amount: "500" });
-  assert.equal((await mill.node.sendRequest("GET", "/v1/holds")).items.length, 1);
+  await mill.node.issueDocument(id, "payment", "P-1", { amount: "75" });
+  await mill.openSection("Holds");
+  await mill.getRow(TRANSFERS, "Thanks").waitFor();
+  await mill.clickButton("All payments are recorded");
+  await mill.submitDialog({ "Payments and credit notes are recorded through": TODAY }, "Confirm");
+  await mill.getCard(TRANSFERS).waitFor({ state: "hidden" });
+  assert.equal((await mill.node.getTrustline(id)).peer.clearable, "925.00");
+});
+
+test("lists the firm's own debit, and asks before a customer records a payment", async () => {
+  const { mill, bakery, id } = await startWithInvoice();
+  await bakery.previewStatement("Mill,-400,M-1");
+  await bakery.clickButton("Import");
+  await bakery.getCard("Result").waitFor();
+  await bakery.showTrustline(mill);
+  await bakery.getRow("Pending until the source has them", /M-1.*400\.00/).waitFor();
+  await bakery.sendDocument("Record payment", { "Bank reference": "T-1", Amount: "400" });
+  await bakery.waitForText("dialog", /never invoiced Mill.*raises its own debt/);
+  assert.equal((await bakery.node.getTrustline(id)).balance, "-1000.00");
+});
+
+test("withdraws an announcement only after a question", async () => {
+  const { mill, bakery, id } = await startPair();
+  await mill.node.issueDocument(id, "invoice", "M-1", { amount: "400" });
+  await bakery.showTrustline(mill);
+  await bakery.sendDocument("Announce payment", { "Bank reference": "T-1" }, bakery.getRow("Saved documents", "M-1"));
+  await bakery.clickButton("Withdraw announcement");
+  await bakery.waitForText("dialog", "pay it twice");
+  assert.equal((await bakery.node.getTrustline(id)).own.held, "400.00");
+  await bakery.submitDialog({ "This payment was not sent, or has come back": true }, "Withdraw");
+  await bakery.waitForText(".figure", /400\.00\s*0\.00 held/);
 });

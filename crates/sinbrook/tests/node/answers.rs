@@ -310,7 +310,7 @@ fn old_ledger_does_not_send_a_refused_document_although_the_log_has_not_grown_be
 }
 
 /// Returns the refused numbers after an old ledger has got a saved payment again, and before that its row of `value_date`.
-fn list_refusals_of_retry(value_date: &str, is_transfer_store_lost: bool) -> Value {
+fn list_refusals_of_retry(value_date: &str) -> Value {
     let Firms { mill, bakery, trustline } = &mut Firms::launch();
     mill.stop(Signal::TERM);
     let old_ledger = take_ledger(mill);
@@ -322,9 +322,6 @@ fn list_refusals_of_retry(value_date: &str, is_transfer_store_lost: bool) -> Val
     stop_peer(mill, bakery);
     mill.stop(Signal::TERM);
     put_ledger(&old_ledger);
-    if is_transfer_store_lost {
-        fs::remove_file(mill.data_directory.join("transfers.sqlite")).unwrap();
-    }
     mill.start();
     let statement = format!("value_date,counterparty,amount,reference\n{value_date},Bakery,50.00,Thank you\n");
     mill.client.post_bytes::<Value>("/v1/bank-statements", &[], statement.as_bytes()).unwrap();
@@ -335,17 +332,10 @@ fn list_refusals_of_retry(value_date: &str, is_transfer_store_lost: bool) -> Val
 }
 
 #[test]
-fn lists_neither_the_retry_of_a_saved_payment_nor_the_hold_of_its_row_as_refused() {
+fn lists_neither_the_retry_of_a_saved_payment_nor_the_pending_credit_of_its_row_as_refused() {
     for value_date in ["2020-01-06", &jiff::Timestamp::now().strftime("%F").to_string()] {
-        assert_eq!(list_refusals_of_retry(value_date, false), json!([]), "{value_date}");
+        assert_eq!(list_refusals_of_retry(value_date), json!([]), "{value_date}");
     }
-}
-
-#[test]
-#[should_panic(expected = "bug 113")]
-fn retry_of_a_saved_payment_is_not_refused_although_a_statement_gives_it_more_defaults() {
-    let refusals = list_refusals_of_retry(&jiff::Timestamp::now().strftime("%F").to_string(), true);
-    assert!(refusals == json!([]), "bug 113: {refusals} is listed as refused");
 }
 
 #[test]

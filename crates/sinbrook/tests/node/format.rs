@@ -26,7 +26,7 @@ pub fn extract_archive(format_version: u8) -> TempDir {
     extract_fixture(&format!("format-{format_version}.tar.gz"))
 }
 
-fn extract_fixture(file_name: &str) -> TempDir {
+pub fn extract_fixture(file_name: &str) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
     let status = Command::new("tar").args(["-xzf", &get_fixture_path(file_name)]).current_dir(&directory).status();
     assert!(status.unwrap().success());

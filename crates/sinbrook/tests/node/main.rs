@@ -25,6 +25,7 @@ mod limits;
 mod outages;
 mod overview;
 mod paths;
+mod payments;
 mod peers;
 mod proxy;
 mod receipts;

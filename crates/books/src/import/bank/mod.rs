@@ -33,5 +33,8 @@ pub fn parse_statement(bytes: &[u8], options: &FormatOptions) -> Result<BankStat
         return Err(ImportError::Pdf("and no bank statement in camt or CSV format"));
     }
     let text = decode_file(bytes, options)?;
-    if is_xml(&text) { camt::parse_camt(&text, &options.own_name) } else { csv::parse_csv(text, options) }
+    let mut statement =
+        if is_xml(&text) { camt::parse_camt(&text, &options.own_name) } else { csv::parse_csv(text, options) }?;
+    statement.mark_repeated_credits();
+    Ok(statement)
 }

@@ -1,5 +1,7 @@
 //! The content of a bank statement, whatever its format.
 
+use std::collections::HashSet;
+
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::Amount;
@@ -112,6 +114,16 @@ impl BankStatement {
         self.items.iter_mut().filter(|item| item.account.is_none()).for_each(|item| item.account.clone_from(&account));
     }
 
+    /// Doubts each credit that has the bank reference, the amount and the text of an earlier one.
+    pub(super) fn mark_repeated_credits(&mut self) {
+        let mut identities = HashSet::new();
+        for BankTransaction { bank_reference, account, amount, reference, ambiguity, .. } in &mut self.items {
+            if bank_reference.is_some() && !identities.insert((&*bank_reference, &*account, *amount, &*reference)) {
+                ambiguity.get_or_insert_with(|| "an earlier row has its bank reference, amount and text".into());
+            }
+        }
+    }
+
     /// Adds `transaction`, unless it has a `pending_status`.
     pub(super) fn add_transaction(
         &mut self,
@@ -126,7 +138,11 @@ impl BankStatement {
                 self.skipped.push(transaction.to_skipped(&reason));
                 let status = normalize_keyword(pending_status.unwrap_or_default());
                 if transaction.amount > Amount::ZERO && CANCELLED_STATUSES.contains(&status.as_str()) {
-                    self.cancelled.push(BankTransaction { ambiguity: Some(reason), ..transaction });
+                    self.cancelled.push(BankTransaction {
+                        booking_date: transaction.value_date,
+                        ambiguity: Some(reason),
+                        ..transaction
+                    });
                 }
             }
             None => self.items.push(transaction),

@@ -8,7 +8,7 @@ import { formatAmount, formatDocument, formatFirm } from "../format.js";
 /** @import { ListedHold, ListedInvoice } from "#api" */
 /** @import { Field } from "../components/fields.js" */
 /** What is known when a dialog opens. @typedef {Partial<ListedInvoice>} Subject */
-/** @typedef {{initialValues?: Record<string, Field["value"]>, transfer?: string, confirmation?: string, handleIssued?: () => unknown}} DialogOptions */
+/** @typedef {{initialValues?: Record<string, Field["value"]>, transfer?: string, handleIssued?: () => unknown}} DialogOptions */
 /** @typedef {{kind: string, number: string} & Record<string, unknown>} DocumentRequest */
 
 /**
@@ -85,7 +85,7 @@ const FORMS = {
   },
   payment: {
     title: "Record payment",
-    note: "For money that you received without an announcement. Confirm an announced payment under Holds.",
+    note: "For money that you received without an announcement. Confirm an announced payment under Holds. If your payments come from exports or bank statements, it is pending until those have it.",
     listFields: (invoice) => [VALUE_DATE_FIELD, ...listPaymentFields(invoice)],
   },
   dispute: {
@@ -153,16 +153,15 @@ async function issueDocument(request, handleIssued) {
  * @param {Subject} subject
  * @param {DialogOptions} options
  */
-function openDocumentDialog(kind, subject, { initialValues = {}, transfer, confirmation, handleIssued }) {
+function openDocumentDialog(kind, subject, { initialValues = {}, transfer, handleIssued }) {
   const { title, note, fixedValues, listFields } = /** @type {DocumentForm} */ (FORMS[kind]);
   const { trustline_id } = subject;
   /** @type {Field[]} */
   const trustlineFields = trustline_id ? [] : [{ name: "trustline_id", type: "trustline" }];
   const fields = [
     ...trustlineFields,
-    ...listFields(subject).map((field) => ({ ...field, value: initialValues[field.name] ?? field.value })),
+    ...listFields(subject).filter(({ name }) => !transfer || name !== "number").map((field) => ({ ...field, value: initialValues[field.name] ?? field.value })),
   ];
-  if (confirmation) fields.push({ name: "confirmation", label: confirmation, type: "confirmation" });
   const content = {
     title: trustline_id ? `${title}: ${formatFirm(subject)}` : title,
     note,
@@ -174,7 +173,7 @@ function openDocumentDialog(kind, subject, { initialValues = {}, transfer, confi
     const direction = kind === "dispute" ? subject.direction : undefined;
     const invoices = values.invoices?.split(/\s*\n\s*/);
     await issueDocument(
-      { kind, trustline_id, number: values.number, ...values, direction, ...fixedValues, invoices, transfer },
+      { kind, trustline_id, number: values.number ?? initialValues.number, ...values, direction, ...fixedValues, invoices, transfer },
       handleIssued,
     );
   });
@@ -196,9 +195,18 @@ export function createApproveButton({ trustline_id, number }) {
   return createActionButton("Approve", () => issueDocument({ kind: "approval", trustline_id, number }));
 }
 
-/** @param {ListedHold} hold */
-export function createReleaseButton({ trustline_id, number }) {
-  return createActionButton("Release", () => issueDocument({ kind: "release", trustline_id, number }));
+/**
+ * Withdrawing an announcement returns its invoices to clearing, so it needs an answer.
+ * @param {ListedHold} hold
+ */
+export function createReleaseButton({ trustline_id, number, reason, amount }) {
+  const release = () => issueDocument({ kind: "release", trustline_id, number });
+  if (reason !== "payment") return createActionButton("Release", release);
+  const note = `${formatAmount(amount)} can then be set off again. If the money is on its way, you would pay it twice.`;
+  /** @type {Field[]} */
+  const fields = [{ name: "confirmation", label: "This payment was not sent, or has come back", type: "confirmation" }];
+  const content = { title: `Withdraw announcement ${number}`, note, fields, submitLabel: "Withdraw" };
+  return createFormButton("Withdraw announcement", content, release);
 }
 
 /**

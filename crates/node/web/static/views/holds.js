@@ -5,7 +5,7 @@ import { createAmountColumn, createButtonColumn, createList, listFirmColumns } f
 import { createBadge, createCard, createPageHeading } from "../dom.js";
 import { formatTime } from "../format.js";
 import { createLoaderWithQueued, createOutboxCards, listQueuedMarks } from "./outbox.js";
-import { createTransfersCard } from "./transfers.js";
+import { createPostedThroughButton, listTransferCards } from "./transfers.js";
 
 /** @import { ListedHold, QueuedDocument } from "#api" */
 /** @typedef {import("./outbox.js").WithQueued<ListedHold>} Hold */
@@ -49,5 +49,5 @@ export function createHoldsView() {
   const buttons = /** @type {const} */ (["announcement", "dispute", "receivable_hold"]).map((kind) =>
     createDocumentButton(kind),
   );
-  return [createPageHeading("Holds", ...buttons), ...createOutboxCards(), createTransfersCard(), createHoldsCard()];
+  return [createPageHeading("Holds", ...buttons, createPostedThroughButton()), ...createOutboxCards(), ...listTransferCards(), createHoldsCard()];
 }

@@ -1,4 +1,4 @@
-// The bank transfers that need a decision.
+// The bank transfers that need a decision, and the other money that the balances do not have yet.
 
 import { createDocumentButton } from "../actions/documents.js";
 import { sendJson } from "../api.js";
@@ -12,60 +12,79 @@ import {
 } from "../components/list.js";
 import { showToast } from "../components/toast.js";
 import { createCard } from "../dom.js";
+import { formatCount } from "../format.js";
 import { translateMessage } from "../labels.js";
 
-/** @import { OpenTransfer, Resolution } from "#api" */
+/** @import { OpenTransfer } from "#api" */
 
-/** The label of each resolution, and its consequence. @type {Record<Resolution, [string, string]>} */
-const RESOLUTIONS = {
-  duplicate: [
-    "Same money",
-    "No second payment is recorded, and its hold ends. Any part that exceeds that money stays open.",
-  ],
-  returned: ["Returned", "If the payment is recorded already, an invoice restores the debt."],
-  dismiss: ["Dismiss", "It changes no debt, and its hold ends."],
-};
-
-/** @type {(id: string, resolution: Resolution) => Promise<void>} */
-async function resolveTransfer(id, resolution) {
+/** @type {(id: string, request: {resolution: import("#api").Resolution}) => Promise<void>} */
+async function resolveTransfer(id, request) {
   /** @type {import("#api").Receipt} */
-  const { state, message } = await sendJson("POST", `/v1/transfers/${id}/resolution`, { resolution });
+  const { state, message } = await sendJson("POST", `/v1/transfers/${id}/resolution`, request);
   showToast(state, message ?? "The transfer is resolved.");
 }
 
 /** @param {OpenTransfer} transfer */
-function listTransferButtons({ named_invoices, ...transfer }) {
-  const { id, trustline_id, peer_name, is_from_peer, resolutions, message, invoices, ...values } = transfer;
+function listTransferButtons({ id, trustline_id, peer_name, is_from_peer, resolutions, invoices, ...transfer }) {
+  const { number, value_date, currency } = transfer;
   const subject = is_from_peer || invoices.length > 0 ? { trustline_id, peer_name } : {};
-  // An amount in another currency is no default for a payment.
-  const initialValues = {
-    ...values,
-    amount: values.currency ? undefined : values.amount,
-    invoices: named_invoices.join("\n"),
+  // An amount in another currency is no default.
+  const amount = currency ? undefined : transfer.amount.replace("-", "");
+  const initialValues = { number, value_date, amount, invoices: invoices.join("\n") };
+  const cause = translateMessage(transfer.message);
+  /** @type {import("../components/form.js").FormContent} */
+  const returnContent = {
+    title: "Return or refund",
+    note: `${cause} An invoice raises the debt by this amount. Leave out the charge of your bank.`,
+    fields: [{ name: "amount", type: "amount", value: amount }],
+    submitLabel: "Confirm",
   };
+  const dismissalNote = `${cause} It changes no debt, and what it keeps out of clearing can be set off again.`;
   return [
-    !values.amount.startsWith("-") && createDocumentButton("payment", subject, { initialValues, transfer: id }),
-    ...resolutions.map((resolution) => {
-      const [title, consequence] = RESOLUTIONS[resolution];
-      const content = { title, note: `${translateMessage(message)} ${consequence}`, submitLabel: "Confirm" };
-      return createFormButton(title, content, () => resolveTransfer(id, resolution));
-    }),
+    resolutions.includes("record") && createDocumentButton("payment", subject, { initialValues, transfer: id }),
+    resolutions.includes("returned") &&
+      createFormButton("Returned", returnContent, (values) => resolveTransfer(id, { resolution: "returned", ...values })),
+    createFormButton("Dismiss", { title: "Dismiss", note: dismissalNote, submitLabel: "Confirm" }, () =>
+      resolveTransfer(id, { resolution: "dismiss" }),
+    ),
   ];
 }
 
-/** @param {string} [trustline_id] Shows only this trustline's transfers. The card is hidden while there are none. */
-export function createTransfersCard(trustline_id) {
+/** @type {(title: string, query: import("../api.js").Query & {trustline_id?: string}) => HTMLElement} */
+function createListCard(title, query) {
   /** @type {import("../components/list.js").Column<OpenTransfer>[]} */
   const columns = [
-    ...listFirmColumns(trustline_id),
-    { title: "Value date", style: "nowrap", render: ({ value_date }) => value_date },
-    { title: "Reference", render: ({ reference }) => reference },
+    ...listFirmColumns(query.trustline_id),
+    { title: "Date", style: "nowrap", render: ({ value_date }) => value_date },
+    { title: "Reference", render: ({ reference, invoices, number }) => reference || invoices.join(", ") || number },
     createAmountColumn("Amount", "amount"),
     { title: "Cause", style: "prose", render: ({ message }) => translateMessage(message) },
     createButtonColumn(listTransferButtons),
   ];
-  return createCard(
-    "Bank transfers to decide",
-    createList({ load: createApiLoader("/v1/transfers", { trustline_id }), columns }),
-  );
+  return createCard(title, createList({ load: createApiLoader("/v1/transfers", query), columns }));
+}
+
+/** @param {string} [trustline_id] Shows only this trustline's transfers. Each card is hidden while it has none. */
+export function listTransferCards(trustline_id) {
+  return [
+    createListCard("Bank transfers to decide", { trustline_id }),
+    createListCard("Pending until the source has them", { trustline_id, state: "pending" }),
+  ];
+}
+
+/** Returns the button with which a firm that types its payments states that it has typed all up to a day. */
+export function createPostedThroughButton() {
+  /** @type {import("../components/form.js").FormContent} */
+  const content = {
+    title: "All payments are recorded",
+    note: "Imported invoices up to this day can then be set off, and its pending bank credits end. With exports or bank statements, you give this day when you import them.",
+    fields: [{ name: "day", label: "Payments and credit notes are recorded through", type: "date" }],
+    submitLabel: "Confirm",
+  };
+  return createFormButton(content.title, content, async (values) => {
+    /** @type {import("#api").PostedDay} */
+    const { saved_count, queued_count, refusals } = await sendJson("PUT", "/v1/posted-through", values);
+    if (refusals.length > 0) throw new Error(refusals.join("; "));
+    showToast(queued_count > 0 ? "queued" : "saved", `Posted for ${formatCount(saved_count + queued_count, "firm")}.`);
+  });
 }

@@ -39,7 +39,7 @@ import { createHoldsCard } from "./holds.js";
 import { createOutboxCards } from "./outbox.js";
 import { createTrustlineReports } from "./reports.js";
 import { createNoticesCard } from "./set-offs.js";
-import { createTransfersCard } from "./transfers.js";
+import { listTransferCards } from "./transfers.js";
 import { describeClearingState, listTrustlineBadges } from "./trustlines.js";
 
 /** @import { Trustline, TrustlineSide } from "#api" */
@@ -177,7 +177,7 @@ export function createTrustlineView(id) {
     createLiveRegion(load, renderSummary),
     createLiveRegion(load, listAccountCards),
     ...createOutboxCards(id),
-    createTransfersCard(id),
+    ...listTransferCards(id),
     createHoldsCard(id),
     createDocumentsCard(id),
     createLiveRegion(load, (trustline) => [

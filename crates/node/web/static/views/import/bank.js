@@ -1,19 +1,22 @@
-// Records the payments of a bank statement.
+// Imports bank statements.
 
-import { createDocumentButton } from "../../actions/documents.js";
 import { uploadFile } from "../../api.js";
+import { createForm } from "../../components/form.js";
 import { createAmountColumn } from "../../components/list.js";
 import { createUploadCards } from "../../components/upload.js";
+import { createBox, createElement } from "../../dom.js";
 import { formatCount, parseCents } from "../../format.js";
+import { translateMessage } from "../../labels.js";
 import { createPostForm, renderLayoutForm } from "./layout.js";
 import { buildTableQuery, listTableFields } from "./options.js";
-import { convertSkippedItem, convertToPreview, FIRM_COLUMN, renderResults } from "./results.js";
+import { convertSkippedItem, FIRM_COLUMN, renderResults } from "./results.js";
 
 /** @import { BankReport, MatchedTransaction } from "#api" */
 /** @typedef {Partial<Omit<MatchedTransaction, "state" | "amount">> & {amount?: string | null, state: string}} Row */
+/** @typedef {import("../../components/upload.js").UploadActions} UploadActions */
 
 const COLUMN_MEANINGS = ["sign", "status", "reference", "counterparty", "charge", "currency", "account"];
-const STATE_ORDER = ["refused", "queued", "new", "saved", "unmatched", "already_saved", "skipped"];
+const STATE_ORDER = ["refused", "unmatched", "queued", "new", "saved", "pending", "already_saved", "skipped"];
 
 /** @type {import("../../components/list.js").Column<Row>[]} */
 const COLUMNS = [
@@ -29,52 +32,61 @@ const COLUMNS = [
 ];
 
 /**
- * Lets the user record an unmatched credit. The node has no transfer for a row of a preview, but knows that row later
- * by the number of its payment.
- * @param {Row} row
- * @param {import("../../components/upload.js").UploadActions} actions
+ * Returns the form with which the owner attests the days of a preview. The preview then shows what that books.
+ * @type {(proposedDay: string, actions: UploadActions) => Node}
  */
-function createPaymentButton(row, { post, showPreview }) {
-  const { state, trustline_id, peer_name, transfer, suggested_number, amount, open_amount, value_date, invoices } = row;
-  if (state !== "unmatched" || amount?.startsWith("-")) return false;
-  const namedInvoices = row.named_invoices?.join("\n");
-  const initialValues = { number: suggested_number, amount: open_amount, value_date, invoices: namedInvoices };
-  const subject =
-    trustline_id && peer_name && (row.is_from_peer || invoices?.length) ? { trustline_id, peer_name } : {};
-  const options = { initialValues, transfer: post ? undefined : transfer, handleIssued: () => showPreview() };
-  return createDocumentButton("payment", subject, options);
+function createDaysForm(proposedDay, { query, showPreview }) {
+  /** @type {import("../../components/fields.js").Field[]} */
+  const fields = [
+    {
+      name: "posted_through",
+      label: "Complete through",
+      type: "date",
+      value: String(query?.posted_through ?? proposedDay),
+      hint: "The files have every row of all your bank accounts up to this day, and no skipped credit is a customer's payment.",
+    },
+    { name: "from", type: "date", value: String(query?.from ?? ""), isOptional: true, hint: "Only if they start before their first row." },
+  ];
+  return createForm(fields, "Confirm these days", async (values) => showPreview(values));
 }
 
-/** @type {import("../../components/upload.js").UploadOptions<BankReport>["render"]} */
-function renderReport(report, actions) {
-  const { post, showPreview } = actions;
-  const [{ items, skipped }, layoutForm] = [report, renderLayoutForm([report], COLUMN_MEANINGS, showPreview)];
+/** @type {import("../../components/upload.js").UploadOptions<{items: BankReport[]}>["render"]} */
+function renderReports({ items: reports }, actions) {
+  const layoutForm = renderLayoutForm(reports, COLUMN_MEANINGS, actions.showPreview);
   if (layoutForm) return layoutForm;
-  const newCount = items.filter(({ state }) => state === "new").length;
-  const unmatched = items.filter(({ state }) => state === "unmatched" || state === "refused");
-  const unmatchedLabel = unmatched.some(({ invoices }) => invoices.length > 0) ? "Hold these invoices" : "Decide later";
-  // The node stores a skipped row for a later invoice or credit.
-  const otherLabel = unmatched.length > 0 ? unmatchedLabel : skipped.length > 0 && "Remember skipped rows";
-  const label = newCount > 0 ? `Record ${formatCount(newCount, "payment")}` : otherLabel;
-  return renderResults({
-    rows: /** @type {Row[]} */ ([...(post ? items.map(convertToPreview) : items), ...skipped.map(convertSkippedItem)]),
-    stateOrder: STATE_ORDER,
-    columns: COLUMNS,
-    listSearchTexts: ({ counterparty, peer_name, reference }) => [counterparty, peer_name, reference],
-    getCents: ({ amount }) => parseCents(amount ?? "0"),
-    createRowButton: (row) => createPaymentButton(row, actions),
-    actions: [createPostForm(label, actions)],
-  });
+  const [items, { proposed_posted_through, warnings }] = [reports.flatMap((report) => report.items), reports[0]];
+  const paymentCount = items.filter(({ effect }) => effect === "payment").length;
+  const hasEffect = actions.query?.posted_through || items.some(({ effect }) => effect !== "none");
+  const label = paymentCount > 0 ? `Record ${formatCount(paymentCount, "payment")}` : Boolean(hasEffect) && "Import";
+  const rows = items.map((item) => (item.state === "held" ? { ...item, state: "pending" } : item));
+  const skipped = reports.flatMap((report) => report.skipped.map(convertSkippedItem));
+  const hasQuestions = !actions.post && items.some(({ state, transfer }) => state === "unmatched" && transfer);
+  return [
+    ...warnings.map((warning) => createBox("warning-message", translateMessage(warning))),
+    actions.post && proposed_posted_through && createDaysForm(proposed_posted_through, actions),
+    ...renderResults({
+      rows: /** @type {Row[]} */ ([...rows, ...skipped]),
+      stateOrder: STATE_ORDER,
+      columns: COLUMNS,
+      listSearchTexts: ({ counterparty, peer_name, reference }) => [counterparty, peer_name, reference],
+      getCents: ({ amount }) => parseCents(amount ?? "0"),
+      actions: [createPostForm(label, actions), hasQuestions && createElement("a", { href: "#/holds" }, "Decide the unmatched rows")],
+    }),
+  ];
 }
 
 export function createBankImport() {
   return createUploadCards({
     title: "Bank statement",
     note:
-      "A camt or CSV file from your bank. A credit is recorded with its value date if its payer is one of your " +
-      "firms and its text names an announced payment or invoices. You see a preview first.",
+      "The camt or CSV files of all your bank accounts. If they are your source of payments, your customers' credits " +
+      "are recorded. Your own payments leave clearing. You see a preview first.",
+    isMultiple: true,
     fields: listTableFields(["value_date", "counterparty", "amount", "reference"]),
-    upload: ([file], values) => uploadFile("/v1/bank-statements", buildTableQuery(values), file),
-    render: renderReport,
+    upload: (files, values) => {
+      const query = { ...buildTableQuery(values), file_sizes: files.map(({ size }) => size).join() };
+      return uploadFile("/v1/bank-statements/batch", query, new Blob(files));
+    },
+    render: renderReports,
   });
 }

@@ -1,1 +1,0 @@
-//! Scenarios against the real ledger.
