@@ -56,8 +56,7 @@ pub struct TrustlineRecord {
     pub peer_head: Option<SignedHead>,
     /// The highest version of the log protocol that both ends offered on their last connection.
     pub ledger_version: u16,
-    /// At the sequencer, about the highest reading of the follower's clock. At the follower, its reading at the end of the
-    /// last hold lease.
+    /// At the sequencer, about the highest reading of the follower's clock.
     pub clock_proof: Option<ClockProof>,
     /// What the conversion from storage format 1 found, for the node's owner.
     pub uncovered_announcements: Box<[UncoveredAnnouncement]>,

@@ -122,7 +122,9 @@ fn assert_rows_explain_state(state: &TrustlineState, rows: &BTreeMap<(Queue, Pos
         }
     }
     let debts = Side::ALL.map(|debtor| {
-        remainders[debtor.get_opposite()] - state.get_provisional_amount(debtor) - state.get_over_limit_amount(debtor).max(Amount::ZERO)
+        remainders[debtor.get_opposite()]
+            - state.get_provisional_amount(debtor)
+            - state.get_over_limit_amount(debtor).max(Amount::ZERO)
     });
     assert_eq!(debts[0] - debts[1], state.get_debt(Side::ALL[0]));
     assert_eq!(held_amounts.0, Side::ALL.map(|debtor| state.get_held_amount(debtor)));

@@ -1,8 +1,7 @@
 //! Checks that no set-off passes a hold from the time at which it is answered as queued.
 
 use sinbrook_protocol::Time;
-use sinbrook_protocol::identity::LiftId;
-use sinbrook_protocol::ledger::{DocumentKey, Entry, Operation, Outcome, Side};
+use sinbrook_protocol::ledger::{DocumentKey, Entry, Operation, Origin, Outcome};
 
 use super::log::Replay;
 use super::{LogEnd, Promise, Violation};
@@ -12,18 +11,16 @@ use super::{LogEnd, Promise, Violation};
 pub struct QueuedHold {
     /// Its identity.
     pub key: DocumentKey,
-    /// The side whose invoices it covers.
-    pub creditor: Side,
     /// The booking time after which no set-off may start.
     pub effective_at: Time,
     /// The time of its refusal, if it was refused later.
     pub refused_at: Option<Time>,
-    /// The lifts whose reservation its issuer had proposed already.
-    pub earlier_lifts: Vec<LiftId>,
+    /// The nonces of the proposals that its issuer had sent already.
+    pub earlier_nonces: Vec<u64>,
 }
 
-/// Returns a violation for each bilateral set-off, and for each committed lift of the held side, that starts while one
-/// of `holds` is queued. `entries` is the whole log of `end`.
+/// Returns a violation for each set-off, cut-off and committed lift that starts while one of
+/// `holds` is queued. `entries` is the whole log of `end`.
 pub fn check_queued_holds(end: LogEnd<'_>, entries: &[Entry], holds: &[QueuedHold]) -> Vec<Violation> {
     let is_committed = |lift_id| {
         entries.iter().any(|entry| {
@@ -36,16 +33,17 @@ pub fn check_queued_holds(end: LogEnd<'_>, entries: &[Entry], holds: &[QueuedHol
         if let Operation::Document(document) = &entry.operation {
             unsaved_holds.retain(|hold| hold.key != document.get_key(entry.get_author()));
         }
-        let is_lifted = |hold: &QueuedHold| {
-            let Operation::Reserve(reserve) = entry.operation else { return false };
-            entry.get_author() == hold.creditor
-                && is_committed(reserve.lift_id)
-                && !hold.earlier_lifts.contains(&reserve.lift_id)
+        let has_set_off = match entry.operation {
+            Operation::Reserve(reserve) => is_committed(reserve.lift_id),
+            Operation::SetOff { .. } => true,
+            _ => has_set_off,
         };
+        let nonce = if let Origin::Follower { nonce, .. } = entry.origin { nonce } else { 0 };
         let passed_holds = unsaved_holds.iter().filter(|hold| {
             hold.effective_at < entry.booked_at
                 && hold.refused_at.is_none_or(|time| entry.booked_at < time)
-                && (has_set_off || is_lifted(hold))
+                && has_set_off
+                && !hold.earlier_nonces.contains(&nonce)
         });
         violations.extend(passed_holds.map(|hold| {
             let (firm, peer, number) = (end.firm, end.peer, &hold.key.number);

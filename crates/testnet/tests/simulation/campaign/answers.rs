@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason, ReleaseTarget};
+use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason, ReleaseTarget, Setting};
 use sinbrook_testnet::checker::{FaultHistory, check_history};
 use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Options, Reply, Simulation, build_invoice};
 
@@ -75,7 +75,7 @@ impl History {
 
     fn draw_document(&mut self, firm: u32, peer: u32) -> Document {
         let (number, amount) = (self.issued.len().to_string(), self.draw_amount());
-        let body = match self.random.random_range(0..10) {
+        let body = match self.random.random_range(0..12) {
             0..=3 => {
                 let reason = choose_value(&mut self.random, &REASONS);
                 let [creditor, debtor] = if reason.is_of_creditor() { [firm, peer] } else { [peer, firm] };
@@ -99,6 +99,15 @@ impl History {
                 }
                 return self.draw_document(firm, peer);
             }
+            7 => {
+                let limit = Setting::AcceptedLimit(LIMIT - amount);
+                DocumentBody::Amend(vec![if self.random.random() {
+                    limit
+                } else {
+                    Setting::Corrections(self.random.random())
+                }])
+            }
+            8 => DocumentBody::Finalize,
             _ => return build_invoice(number, amount),
         };
         Document { number, body }

@@ -63,23 +63,19 @@ impl ProposalRecorder {
         let list_proposals = || proposals.iter().filter(|proposal| (proposal.firm, proposal.peer) == (firm, peer));
         let create_hold = |submission: &Submission| {
             let Submission { document, queued_at, .. } = submission;
-            let (DocumentBody::Hold { reason, .. }, &Some(queued_at)) = (&document.body, queued_at) else {
+            let (DocumentBody::Hold { .. }, &Some(queued_at)) = (&document.body, queued_at) else {
                 return None;
             };
             let operation = Operation::Document(document.clone());
             let refusals = disk.get_refusals().iter().filter(|refusal| refusal.document == *document);
             let rejections = list_proposals().filter(|proposal| proposal.operation == operation);
             let refusal_times = rejections.filter_map(|proposal| proposal.refused_at);
-            let get_earlier_lift = |proposal: &Proposal| match proposal.operation {
-                Operation::Reserve(reserve) if proposal.sent_at <= queued_at => Some(reserve.lift_id),
-                _ => None,
-            };
+            let earlier_proposals = list_proposals().filter(|proposal| proposal.sent_at <= queued_at);
             Some(QueuedHold {
                 key: document.get_key(view.side),
-                creditor: reason.get_creditor(view.side),
                 effective_at: queued_at,
                 refused_at: refusal_times.chain(refusals.map(|refusal| refusal.refused_at)).min(),
-                earlier_lifts: list_proposals().filter_map(get_earlier_lift).collect(),
+                earlier_nonces: earlier_proposals.map(|proposal| proposal.nonce).collect(),
             })
         };
         let submissions = simulation.get_submissions(firm).iter().filter(|submission| submission.peer == peer);
