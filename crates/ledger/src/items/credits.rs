@@ -2,7 +2,7 @@
 
 use super::holds::MAX_COVERED_INVOICES;
 use super::{Allocator, HoldId, Item, ItemEvent, ItemId, Position, Queue, Row};
-use crate::{Amount, EntryRules, HoldReason, Side, Source};
+use crate::{Amount, EntryRules, Exclusion, HoldReason, Side, Source};
 
 /// What a credit note or a payment refers to.
 pub(crate) struct CreditTarget {
@@ -25,15 +25,6 @@ impl Allocator<'_> {
     /// 6. if it refers to nothing, the invoices that await approval, and up to version 3 also the held ones.
     pub fn apply_credit(&mut self, creditor: Side, amount: Amount, target: &CreditTarget) {
         let mut credit = self.build_credit(creditor, amount);
-        let is_payment = self.rules == EntryRules::Version7 && target.reason == HoldReason::Payment;
-        let is_pending =
-            |&id: &ItemId| self.find_item(creditor, id).is_some_and(|item| item.get_limits().pending > Amount::ZERO);
-        let may_record_debit = is_payment
-            && self.items.find_account(creditor).is_some_and(|account| {
-                account.never_posts_days() && account.pending_counts[creditor.get_opposite()] > 0
-            })
-            && !self.author.is_scan_quota_used(self.booked_at.get_date())
-            && target.invoices.iter().any(is_pending);
         match self.rules {
             _ if self.is_version_1 => {}
             EntryRules::Version3 => self.resolve_holds(&mut credit, target),
@@ -49,12 +40,8 @@ impl Allocator<'_> {
         for &id in &target.invoices {
             self.pay_invoice(&mut credit, id, |invoice| invoice.remainder);
         }
-        if is_payment {
-            let sequences: Vec<_> = target.invoices.iter().map(|id| id.sequence).collect();
-            self.mark_overpaid_invoices(creditor, &sequences, credit.remainder);
-        }
-        if may_record_debit {
-            self.end_recorded_debits(creditor);
+        if self.rules == EntryRules::Version7 && target.reason == HoldReason::Payment && !target.invoices.is_empty() {
+            self.finish_named_payment(creditor, &target.invoices, credit.remainder);
         }
         self.pay_unheld_items(&mut credit);
         if !self.is_version_1 && target.invoices.is_empty() && target.announcement.is_none() {
@@ -64,6 +51,25 @@ impl Allocator<'_> {
             }
         }
         self.add_credit(&credit);
+    }
+
+    /// Applies what follows from a payment that has paid its named `invoices`, and has `excess` left.
+    fn finish_named_payment(&mut self, creditor: Side, invoices: &[ItemId], excess: Amount) {
+        let sequences: Vec<_> = invoices.iter().map(|id| id.sequence).collect();
+        self.mark_overpaid_invoices(creditor, &sequences, excess);
+        let Some(account) = self.items.find_account(creditor) else { return };
+        let has_own_debits = account.never_posts_days() && account.pending_counts[creditor.get_opposite()] > 0;
+        if has_own_debits && !self.author.is_scan_quota_used(self.booked_at.get_date()) {
+            self.end_recorded_debits(creditor);
+        }
+        // A transfer that pays a late invoice in full shows that the skipped bank days had not paid it.
+        let is_late =
+            |item: Item| item.remainder == Amount::ZERO && item.get_limits().exclusion == Some(Exclusion::Late);
+        for &id in invoices {
+            if self.find_item(creditor, id).is_some_and(is_late) {
+                self.change_invoice_limits(creditor, Some(id), |limits| limits.exclusion = None);
+            }
+        }
     }
 
     /// Returns the sum of the credit notes that name the invoice `id` of `creditor`.

@@ -82,8 +82,7 @@ impl Allocator<'_> {
         let (creditor, mut names) = (hold.get_creditor(), Vec::new());
         for &id in invoices.iter().filter(|_| invoices.len() > 1) {
             let Some(item) = self.find_item(creditor, id) else { continue };
-            let share = item.sum_shares(|other| other == hold);
-            let rest = amount.min(item.remainder) - share;
+            let rest = amount - item.sum_shares(|other| other == hold);
             if rest > Amount::ZERO && self.items.get_posted_day(creditor).is_some() {
                 self.change_named_amount(creditor, Position::from_invoice(id), Some(id), rest);
                 names.push((Position::from_invoice(id), rest));

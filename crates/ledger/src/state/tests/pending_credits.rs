@@ -55,6 +55,21 @@ fn bank_books_each_day_once_and_in_order() {
 }
 
 #[test]
+fn credit_note_of_a_late_invoice_counts_against_the_others_until_its_release() {
+    for (credit, clearable) in
+        [(build_credit_note(30, Some("late")), 870), (build_bank_payment(30, 99, &["late"]), 900)]
+    {
+        let mut log = create_bank_log();
+        log.issue_valid(SELLER, build_posting(Some(96), 98));
+        log.import_invoice("late", 30, 97, false).unwrap();
+        log.issue_valid(SELLER, credit);
+        assert_eq!(log.get_debt(), [900, clearable]);
+        log.issue_valid(SELLER, DocumentBody::Exclude { invoice: "late".into(), exclusion: None });
+        assert_eq!(log.get_debt(), [900; 2]);
+    }
+}
+
+#[test]
 fn question_lasts_until_a_document_with_its_number_decides_it() {
     let invoice = DocumentBody::Invoice { amount: Amount(100), issue_date: Some(Date(96)), due_date: None };
     let cases = [
