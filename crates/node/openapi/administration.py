@@ -4,7 +4,16 @@ from sinbrook_client import AuthenticatedClient, models
 from sinbrook_client.api.books import list_attention, list_changes
 from sinbrook_client.api.documents import dismiss_refusal, list_outbox, list_refusals, post_invoices, withdraw_document
 from sinbrook_client.api.invitations import import_accounts, list_invitations, revoke_invitation
-from sinbrook_client.api.node import download_backup, get_access, get_description, get_metrics, get_status
+from sinbrook_client.api.node import (
+    download_backup,
+    get_access,
+    get_description,
+    get_metrics,
+    get_recovery,
+    get_status,
+    show_phrase,
+    store_record,
+)
 from sinbrook_client.api.trustlines import (
     close_trustline,
     delete_write_off,
@@ -28,7 +37,7 @@ def change_terms(trustline: Trustline) -> None:
     expect_success(put_address.sync(trustline.id, client=client, body=models.PeerAddress(address)))
     expect_success(put_account_code.sync(trustline.id, client=client, body=models.AccountCode("C-2")))
     receipts = [
-        put_set_off.sync(trustline.id, client=client, body=models.SetOffChange(delay_hours=24)),
+        put_set_off.sync(trustline.id, client=client, body=models.TrustlineSetOffChange(delay_hours=24)),
         post_consent.sync(trustline.id, client=client),
         close_trustline.sync(trustline.id, client=client),
         reopen_trustline.sync(trustline.id, client=client),
@@ -86,4 +95,7 @@ def monitor_node(client: AuthenticatedClient) -> None:
     assert not expect_success(get_access.sync(client=client)).read_only
     assert "sinbrook_trustlines 3" in expect_success(get_metrics.sync(client=client))
     assert expect_success(get_description.sync(client=client))["openapi"] == "3.1.0"
+    expect_success(store_record.sync(client=client))
+    assert expect_success(get_recovery.sync(client=client)).holders
+    expect_success(show_phrase.sync(client=client))
     assert expect_success(download_backup.sync(client=client)).payload.read().startswith(b"SQLite format 3")

@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from io import BytesIO
 from pathlib import Path
 from typing import Any, TypeVar
@@ -22,6 +23,7 @@ from sinbrook_client.types import File
 
 # Only bounds a failing test.
 WAIT_TIMEOUT_SECONDS = 60
+TODAY = datetime.now(UTC).date()
 TEST_DIRECTORY = Path(__file__).parent
 BINARY = TEST_DIRECTORY.parents[2] / os.environ.get("CARGO_TARGET_DIR", "target") / "debug" / "sinbrook"
 

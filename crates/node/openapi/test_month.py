@@ -1,7 +1,7 @@
 """A month's work of three firms, only through the generated client."""
 
 from collections.abc import Iterator
-from datetime import date
+from datetime import date, timedelta
 from pathlib import Path
 
 import pytest
@@ -20,6 +20,7 @@ from sinbrook_client.api.books import (
     list_holds,
     list_invoices,
     list_notices,
+    list_set_off_exports,
 )
 from sinbrook_client.api.clearing import list_reservations, list_splits
 from sinbrook_client.api.documents import (
@@ -32,14 +33,16 @@ from sinbrook_client.api.documents import (
     post_imports,
     post_invoice,
     post_resolution,
+    put_posted_through,
 )
 from sinbrook_client.api.invitations import accept_invitation, create_invitation, preview_invitation
 from sinbrook_client.api.node import get_clearing, get_status, put_clearing
-from sinbrook_client.api.trustlines import list_entries, put_limits
+from sinbrook_client.api.trustlines import finalize_set_offs, get_trustline, list_entries, put_limits
 
 import administration
 import keys
-from support import UNCALLED_OPERATIONS, Trustline, build_file, expect_success, run_node
+import open_amounts
+from support import TODAY, UNCALLED_OPERATIONS, Trustline, build_file, expect_success, run_node
 
 
 def open_trustline(supplier: AuthenticatedClient, customer: AuthenticatedClient) -> Trustline:
@@ -81,13 +84,15 @@ def issue_invoices(flour: Trustline, bread: Trustline, lunches: Trustline) -> No
     conflict = post_invoice.sync(client=flour.supplier, body=invoice)
     assert isinstance(conflict, models.ErrorBody) and conflict.error.code == "conflict"
 
-    export = "counterparty,number,amount\nC-1,B-1,200.00\nC-1,B-2,100.50\n"
+    issue_date = TODAY - timedelta(days=5)
+    export = f"counterparty,number,amount,issue_date\nC-1,B-1,200.00,{issue_date}\nC-1,B-2,100.50,{issue_date}\n"
     previews = post_imports.sync(
         client=bread.supplier, body=build_file(export), file_sizes=str(len(export)), dry_run=True
     )
     assert [item.state for item in expect_success(previews).items[0].items] == [models.ImportState.NEW] * 2
     report = expect_success(post_import.sync(client=bread.supplier, body=build_file(export)))
     assert [item.state for item in report.items] == [models.ImportState.SAVED] * 2
+    expect_success(put_posted_through.sync(client=bread.supplier, body=models.PostedThroughRequest(TODAY)))
 
     kind = models.DocumentRequestInvoiceKind.INVOICE
     batch = models.BatchDocumentRequest(
@@ -121,7 +126,10 @@ def settle_in_part(flour: Trustline) -> None:
 
     statement = build_file("value_date,counterparty,amount,reference\n2026-01-20,Bakery,200.00,T-1\n")
     [transaction] = expect_success(post_bank_statement.sync(client=flour.supplier, body=statement)).items
-    assert (transaction.state, transaction.announcement) == (models.ImportState.SAVED, "T-1")
+    assert (transaction.state, transaction.announcement) == (models.ImportState.UNMATCHED, "T-1")
+    [transfer] = expect_success(list_transfers.sync(client=flour.supplier)).items
+    recording = models.ResolutionRequest(resolution=models.Resolution.RECORD)
+    expect_success(post_resolution.sync(transfer.id, client=flour.supplier, body=recording))
 
     statement = build_file("value_date,counterparty,amount,reference,desk\n2026-01-21,Bakery,7.00,Rent,North\n")
     expect_success(post_bank_statement.sync(client=flour.supplier, body=statement, confirm_layout=True))
@@ -162,6 +170,7 @@ def check_statements(flour: Trustline) -> None:
     assert notice.number in str(expect_success(get_notice_statement.sync(client=client)).to_dict())
     layout = models.ExportNoticesLayout.XERO
     assert notice.number in expect_success(export_notices.sync(client=client, layout=layout, allow_provisional=True))
+    assert [export.number for export in expect_success(list_set_off_exports.sync(client=client)).items] == [1]
     assert expect_success(get_set_off_statement.sync(client=client)).totals["payables"] == "300.50"
     statement = expect_success(get_counterparty_statement.sync(client=client, trustline_id=flour.id))
     assert (statement.totals["set_offs"], statement.totals["closing"]) == ("300.50", "299.50")
@@ -178,8 +187,13 @@ def test_runs_a_month_through_every_route(cycle: list[Trustline], newcomer: Auth
     expect_success(put_clearing.sync(client=flour.customer, body=models.ClearingChange(enabled=True)))
     for trustline, expected_balance in zip(cycle, ["299.50", "0.00", "399.50"], strict=True):
         trustline.wait_for_balance(expected_balance)
+    for trustline, expected_balance in zip(cycle, ["299.50", "0.00", "399.50"], strict=True):
+        assert expect_success(get_trustline.sync(trustline.id, client=trustline.supplier)).provisional == "300.50"
+        expect_success(finalize_set_offs.sync(trustline.id, client=trustline.customer))
+        trustline.wait_for_balance(expected_balance)
     check_books(flour)
     check_statements(flour)
+    open_amounts.state_open_amounts(lunches)
 
     administration.change_terms(flour)
     administration.invite_from_file(flour.supplier)

@@ -37,6 +37,7 @@ const REQUESTS: &[&str] = &[
     "/v1/invoices?search=inv",
     "/v1/invoices?search=inv&status=held",
     "/v1/holds",
+    "/v1/adjustments",
     "/v1/reservations",
     "/v1/outbox",
     "/v1/cleared",
@@ -184,9 +185,11 @@ fn load_invoices(clients: &BTreeMap<String, Client>) -> Result<()> {
         thread::sleep(PHASE_DURATION);
         let amount = clients["hub"].get::<Value>("/v1/status", &[])?["lifted_amount"].take();
         if amount != "0.00" && amount == std::mem::replace(&mut previous_amount, amount.clone()) {
-            return Ok(());
+            break;
         }
     }
+    let finalize = |Trustline { id, .. }| clients["hub"].post::<Value>(&format!("/v1/trustlines/{id}/finalize"), &());
+    Ok(list_trustlines(&clients["hub"], "")?.into_iter().try_for_each(|trustline| finalize(trustline).map(drop))?)
 }
 
 /// Measures the requests whose label contains `filter`.

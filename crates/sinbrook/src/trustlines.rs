@@ -3,7 +3,7 @@
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use serde_json::{Value, json};
-use sinbrook_books::report::accounts::{Attestation, DebtAccount};
+use sinbrook_books::report::accounts::{StatementSummary, DebtAccount};
 use sinbrook_node::api::status::{SetOffShare, Status};
 use sinbrook_node::api::trustlines::Trustline;
 use sinbrook_protocol::Amount;
@@ -150,7 +150,7 @@ fn print_trustline(peer: &PeerArguments) -> anyhow::Result<()> {
 fn describe_account(account: DebtAccount) -> Vec<(&'static str, String)> {
     let DebtAccount { debt, clearable, set_off, paid_twice, .. } = account;
     let posted = account.posted_through.map(|day| format!(", posted through {day}")).unwrap_or_default();
-    let describe_statement = |Attestation { posted_through, set_offs_through, export_number, .. }| {
+    let describe_statement = |StatementSummary { posted_through, set_offs_through, export_number, .. }| {
         let set_offs = match export_number {
             Some(number) => format!("the set-offs through export {number}"),
             None if set_offs_through == 0 => "no set-off".into(),

@@ -36,9 +36,9 @@ pub struct DebtAccount {
     #[schema(value_type = Option<String>, format = Date)]
     pub expires_on: Option<civil::Date>,
     /// The creditor's last statement of open amounts, with the source `books`.
-    pub creditor_statement: Option<Attestation>,
+    pub creditor_statement: Option<StatementSummary>,
     /// The debtor's last one.
-    pub debtor_statement: Option<Attestation>,
+    pub debtor_statement: Option<StatementSummary>,
     /// The balance, if it is owed in this direction, and else zero.
     #[schema(value_type = String)]
     pub debt: Amount,
@@ -71,7 +71,7 @@ pub struct DebtAccount {
 
 /// What a firm has attested with its statement of open amounts.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Attestation {
+pub struct StatementSummary {
     /// It has all payments, credit notes and cancellations up to this day.
     #[schema(value_type = String, format = Date)]
     pub posted_through: civil::Date,
@@ -118,7 +118,7 @@ impl DebtAccount {
     ) -> Self {
         let (account, breakdown) = (state.get_account(creditor), state.explain_debt(creditor.get_opposite(), now));
         let describe_statement = |issuer: Side| {
-            account.statements[issuer].map(|header| Attestation {
+            account.statements[issuer].map(|header| StatementSummary {
                 posted_through: to_civil_date(header.posted_through),
                 set_offs_through: header.set_offs_through,
                 export_number: find_export(issuer, header.set_offs_through),

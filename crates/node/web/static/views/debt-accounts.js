@@ -3,7 +3,7 @@
 import { createBox, createCard, createElement, createFacts } from "../dom.js";
 import { formatAmount, formatKeyword, formatOptionalAmount } from "../format.js";
 
-/** @import { Attestation, DebtAccount, DebtPart, Trustline } from "#api" */
+/** @import { StatementSummary, DebtAccount, DebtPart, Trustline } from "#api" */
 
 /** @type {Record<string, string>} */
 const SOURCE_LABELS = { typed: "Typed payments", books: "Exports of open items", bank: "Bank statements" };
@@ -15,7 +15,7 @@ export function describeCauses(causes) {
   );
 }
 
-/** @param {Attestation} statement */
+/** @param {StatementSummary} statement */
 function describeStatement({ posted_through, set_offs_through, export_number, next_payment_run }) {
   const last = export_number ? `export ${export_number}` : `entry ${set_offs_through}`;
   const setOffs = set_offs_through > 0 ? `the set-offs through ${last}` : "no set-off";
