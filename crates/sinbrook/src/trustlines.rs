@@ -3,7 +3,7 @@
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use serde_json::{Value, json};
-use sinbrook_books::report::accounts::{StatementSummary, DebtAccount};
+use sinbrook_books::report::accounts::{DebtAccount, StatementSummary};
 use sinbrook_node::api::status::{SetOffShare, Status};
 use sinbrook_node::api::trustlines::Trustline;
 use sinbrook_protocol::Amount;

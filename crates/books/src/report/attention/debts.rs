@@ -21,6 +21,15 @@ impl Collector<'_> {
             let message = format!("At {debt}, {} exceeds its limit of {limit}. New debt is refused.", describe_debt());
             self.add_item(order, build_item(AttentionKind::OverLimit, debt - limit, message));
         }
+        let deferred_amount = state.get_over_limit_amount(debtor);
+        if deferred_amount > Amount::ZERO && debt <= limit {
+            let message = format!(
+                "An import or a late set-off has added {deferred_amount} to {} that its limit of {limit} has no room for. \
+                 The balance gets it once there is.",
+                describe_debt()
+            );
+            self.add_item(order, build_item(AttentionKind::OverLimit, deferred_amount, message));
+        }
         if held_amount > Amount::ZERO {
             let message = format!(
                 "{held_amount} of {} is out of clearing: it is disputed, awaits approval, or awaits the confirmation \

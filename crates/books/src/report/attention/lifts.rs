@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sinbrook_protocol::ledger::Outcome;
-use sinbrook_protocol::lift::{Split, SplitEdge};
+use sinbrook_protocol::lift::{ReservationStatus, Split, SplitEdge};
 use sinbrook_protocol::{Amount, Time};
 
 use super::{AttentionItem, AttentionKind, Collector};
@@ -29,7 +29,8 @@ impl Collector<'_> {
         self.add_item(-index, item.with_since(split.detected_at));
     }
 
-    /// Adds one item for the reservations of `trustline` whose deadline is near, and one for its other old ones.
+    /// Adds one item for the reservations of `trustline` whose deadline is near, one for its other unlocked ones, and one
+    /// for its other old ones.
     pub(super) fn add_reservations(
         &mut self,
         trustlines: &[Trustline],
@@ -37,18 +38,30 @@ impl Collector<'_> {
         status: &LinkStatus,
         now: Time,
     ) {
-        for (kind, is_deadline_near) in [(AttentionKind::DeadlineNear, true), (AttentionKind::OldReservation, false)] {
-            let reservations = status.reservations.iter().filter(|reservation| {
-                reservation.is_deadline_near == is_deadline_near && reservation.age > OLD_RESERVATION_AGE
-            });
+        use AttentionKind::{DeadlineNear, LateCommit, OldReservation};
+        let get_kind =
+            |reservation: &ReservationStatus| match trustline.record.state.find_reservation(reservation.lift_id) {
+                _ if reservation.is_deadline_near => DeadlineNear,
+                Some(open) if open.is_unlocked => LateCommit,
+                _ => OldReservation,
+            };
+        for kind in [DeadlineNear, LateCommit, OldReservation] {
+            let reservations = (status.reservations.iter())
+                .filter(|reservation| get_kind(reservation) == kind && reservation.age > OLD_RESERVATION_AGE);
             let Some(oldest) = reservations.clone().next() else { continue };
             let amount: Amount = reservations.map(|reservation| reservation.amount).sum();
             let awaited = trustlines.get(oldest.awaited_link.get_index()).unwrap_or(trustline).get_peer_label();
+            let state = match kind {
+                LateCommit => {
+                    "is free again after a cancelled set-off, which can still complete and change the balance"
+                }
+                _ => "is reserved for a set-off that has not finished",
+            };
             let mut message = format!(
-                "{amount} on the trustline with {} is reserved for a set-off that has not finished. It waits for {awaited}.",
+                "{amount} on the trustline with {} {state}. It waits for {awaited}.",
                 trustline.get_peer_label()
             );
-            if is_deadline_near {
+            if kind == DeadlineNear {
                 let deadline =
                     oldest.time_to_deadline.map(|duration| to_timestamp(now + duration).strftime("%F %R UTC"));
                 message += " Keep this node running and connected, or you can lose the amount, and ask that firm to start its node.";

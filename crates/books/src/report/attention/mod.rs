@@ -82,6 +82,8 @@ pub enum AttentionKind {
     Overpayment,
     /// A debt exceeds its limit.
     OverLimit,
+    /// A cancelled set-off can still commit, because a firm on its loop is absent.
+    LateCommit,
     /// A set-off has not finished.
     OldReservation,
     /// A part of a debt is out of clearing.

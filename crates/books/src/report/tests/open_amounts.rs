@@ -1,10 +1,13 @@
 //! Statements of open amounts and pending credits in the reports. Firm 0 sells to firm 1.
 
+use std::time::Duration;
+
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use serde_json::Value;
 use sinbrook_protocol::ledger::*;
-use sinbrook_protocol::{Amount, Date};
+use sinbrook_protocol::lift::{self, ReservationStatus};
+use sinbrook_protocol::{Amount, Date, LinkId};
 
 use super::awaited::{describe_attention, sum_postings};
 use super::fixture::*;
@@ -94,6 +97,36 @@ fn set_off_of_a_paid_invoice_is_an_overpayment_and_an_old_posted_day_needs_atten
     network.issue_document(1, 0, "B1", build_invoice(10, 60));
     [4, 9].into_iter().for_each(|units| state_open_amounts(&mut network, 1, &[("B1", units)], 0, 0));
     assert_eq!(describe_alerts(&network), ["increase_awaits_approval Bakery 5.00", "outdated_source Bakery 31.00"]);
+}
+
+#[test]
+fn unlocked_lift_and_its_commit_beyond_the_limit_need_attention() {
+    let mut network = create_network();
+    let lift_id = Secret([1; 32]).get_lift_id();
+    submit_document(&mut network, 0, DocumentBody::Amend(vec![Setting::AcceptedLimit(Amount::ZERO)])).unwrap();
+    network.append_entry(0, 1, build_reserve(1, 50)).unwrap();
+    let sequencer = usize::from(network.get_side(0, 1) == Side::Follower);
+    network.append_entry(sequencer, 1 - sequencer, Operation::Unlock(lift_id)).unwrap();
+    let (link, direction, amount, age) =
+        (LinkId(0), lift::Direction::Downstream, Amount(5_000), Duration::from_mins(1));
+    let (awaited_link, time_to_deadline, is_deadline_near) = (link, None, false);
+    let reservations = vec![ReservationStatus {
+        lift_id,
+        link,
+        direction,
+        amount,
+        age,
+        awaited_link,
+        time_to_deadline,
+        is_deadline_near,
+    }];
+    let status = LinkStatus { reservations, ..LinkStatus::default() };
+    assert_eq!(describe_attention(&network, &network.build_ledger(0), status), ["late_commit Bakery 50.00"]);
+
+    state_open_amounts(&mut network, 0, &[], 0, 0);
+    network.append_entry(sequencer, 1 - sequencer, build_settle(1, true)).unwrap();
+    assert_eq!(describe_alerts(&network), ["over_limit Bakery 50.00"]);
+    check_reports(&network);
 }
 
 #[test]

@@ -45,7 +45,7 @@ function createItemButton({ kind, trustline_id }) {
   }
   return createButton("Review", () =>
     location.assign(
-      ["old_reservation", "deadline_near"].includes(kind) ? "#/set-offs" : `#/trustlines/${trustline_id}`,
+      ["old_reservation", "late_commit", "deadline_near"].includes(kind) ? "#/set-offs" : `#/trustlines/${trustline_id}`,
     ),
   );
 }
