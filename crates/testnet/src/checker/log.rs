@@ -110,6 +110,8 @@ pub struct LogSummary {
     pub saved_head: Option<Head>,
     /// The heads of the entries after `head`, which this end has stored but not confirmed.
     pub tail_heads: Vec<Head>,
+    /// The log has entries of imported books or bank files, so the three amounts below are unknown, and P2 is unchecked.
+    pub has_imports: bool,
     /// What `peer` owes `firm`.
     pub balance: Amount,
     /// The part of `balance` that a lift may cancel.
@@ -218,7 +220,13 @@ pub fn summarize_log(end: LogEnd<'_>, entries: impl IntoIterator<Item = impl Bor
     let provisional_amount = replay.account.lifts.sum_provisional(end.side.get_opposite());
     let amounts = [balance, replay.account.get_capacity(end.side).cancel, provisional_amount];
     let [balance, clearable_amount, provisional_amount] = amounts.map(|amount| Amount(amount as i64));
-    LogSummary { balance, clearable_amount, provisional_amount, ..replay.summary }
+    LogSummary {
+        has_imports: replay.account.has_imports,
+        balance,
+        clearable_amount,
+        provisional_amount,
+        ..replay.summary
+    }
 }
 
 pub(super) struct Replay<'a> {
@@ -239,6 +247,7 @@ impl<'a> Replay<'a> {
             earlier_heads: Vec::new(),
             saved_head: None,
             tail_heads: Vec::new(),
+            has_imports: false,
             balance: Amount::ZERO,
             clearable_amount: Amount::ZERO,
             provisional_amount: Amount::ZERO,

@@ -3,8 +3,8 @@
 use sinbrook_protocol::identity::{Authenticator, Secret};
 use sinbrook_protocol::ledger::Verdict;
 use sinbrook_protocol::ledger::{
-    Document, DocumentBody, DocumentKind, Entry, EntryRules, Head, HoldReason, Operation, Origin, Outcome, Reserve,
-    Settle, Side, Terms,
+    Direction, Document, DocumentBody, DocumentKind, Entry, EntryRules, Head, HoldReason, Operation, Origin, Outcome,
+    Reserve, Setting, Settle, Side, Terms,
 };
 use sinbrook_protocol::{Amount, PublicKey, Time, TrustlineId};
 
@@ -28,7 +28,7 @@ fn build_entry(author: Side, operation: Operation) -> Entry {
     Entry {
         booked_at: Time(0),
         origin: if author == Side::Sequencer { Origin::Sequencer } else { follower },
-        rules: EntryRules::VERSION_4,
+        rules: EntryRules::Version7,
         operation,
     }
 }
@@ -146,6 +146,92 @@ fn reports_exceeded_limits() {
         let hold = DocumentBody::Hold { amount: Amount(31), reason: HoldReason::Dispute, invoices: Vec::new() };
         ring.logs[0].insert(RESERVE_INDEX, build_document(Side::Follower, "hold", hold));
     });
+}
+
+/// Returns a reservation by `upstream` of a second lift.
+fn build_second_reserve(upstream: Side, direction: Direction, amount: i64) -> Entry {
+    let reserve = Reserve { direction, ..Reserve::new(Secret([8; 32]).get_lift_id(), Amount(amount), 0, 3) };
+    build_entry(upstream, Operation::Reserve(reserve))
+}
+
+fn book_at(hours: u64, entry: Entry) -> Entry {
+    Entry { booked_at: Time(0) + Duration::from_hours(hours), ..entry }
+}
+
+/// Each case follows an invoice of 0.80 with limits of 1.00, of which a lift has provisionally cancelled 0.50.
+#[test]
+fn restore_is_valid_only_for_a_provisional_amount_within_the_limit() {
+    let restore = |amount| build_second_reserve(Side::Follower, Direction::Restore, amount);
+    let document = |body| build_document(Side::Follower, "2", body);
+    let hold = |reason| document(DocumentBody::Hold { amount: Amount(1), reason, invoices: Vec::new() });
+    let set_off = build_entry(Side::Follower, Operation::SetOff { through_sequence: 5 });
+    let cases = [
+        (vec![book_at(23, restore(50))], None),
+        (vec![restore(51)], Some("not restorable")),
+        (vec![book_at(24, restore(1))], Some("not restorable")),
+        (vec![build_second_reserve(Side::Sequencer, Direction::Restore, 1)], Some("not restorable")),
+        (vec![build_second_reserve(Side::Sequencer, Direction::Cancel, 31)], Some("not free debt")),
+        (vec![document(DocumentBody::Finalize), restore(1)], Some("not restorable")),
+        (vec![hold(HoldReason::Payment), restore(1)], Some("not restorable")),
+        (vec![hold(HoldReason::Dispute), restore(50)], None),
+        (vec![document(DocumentBody::Close), restore(1)], Some("not restorable")),
+        (vec![document(DocumentBody::Amend(vec![Setting::Corrections(false)])), restore(1)], Some("not restorable")),
+        (vec![set_off, restore(50)], None),
+        (vec![build_invoice(Side::Sequencer, "2", 21), restore(50)], Some("to 1.01")),
+        (vec![restore(50), build_invoice(Side::Sequencer, "2", 20)], None),
+        (vec![restore(50), build_invoice(Side::Sequencer, "2", 21)], Some("to 1.01")),
+        // The follower owes 0.20 with the restore, and is owed 1.01 without it.
+        (vec![restore(50), build_payment(131)], Some("to 1.01")),
+    ];
+    for (entries, expected_text) in cases {
+        let mut ring = Ring::new();
+        ring.logs[0].extend(entries.clone());
+        let violations = &ring.summarize_logs()[1].violations;
+        let is_expected =
+            |text| violations.iter().any(|found| found.promise == Promise::P2 && found.message.contains(text));
+        assert!(expected_text.map_or(violations.is_empty(), is_expected), "{entries:?}: {violations:?}");
+    }
+}
+
+#[test]
+fn set_off_finalizes_a_lift_at_the_first_midnight_at_which_it_is_an_hour_old() {
+    for (lift_time, set_off_hours, expected_amount) in [(0, 23, 50), (0, 24, 0), (1, 24, 50), (1, 48, 0)] {
+        let mut ring = Ring::new();
+        ring.logs[0][SETTLE_INDEX].booked_at = Time(lift_time) + Duration::from_hours(23);
+        ring.logs[0]
+            .push(book_at(set_off_hours, build_entry(Side::Sequencer, Operation::SetOff { through_sequence: 0 })));
+        let summary = &ring.summarize_logs()[0];
+        assert_eq!((summary.balance, summary.provisional_amount), (Amount(30), Amount(expected_amount)));
+    }
+}
+
+#[test]
+fn new_lift_must_leave_room_for_the_late_commit_of_an_unlocked_one() {
+    let unlock = || build_entry(Side::Sequencer, Operation::Unlock(SECRET.get_lift_id()));
+    for (amount, expected_count) in [(40, 0), (41, 1)] {
+        let mut ring = Ring::new();
+        let reserve = build_second_reserve(Side::Sequencer, Direction::Cancel, amount);
+        ring.logs[0].splice(SETTLE_INDEX..SETTLE_INDEX, [unlock(), build_limit(Side::Follower, "2", 10), reserve]);
+        assert_eq!(ring.summarize_logs()[0].violations.len(), expected_count);
+    }
+    assert_broken(Promise::P3, "without a locked cancel", |ring| ring.logs[0].push(unlock()));
+}
+
+#[test]
+fn restoring_edge_counts_for_net_positions_and_totals() {
+    let mut summaries = Ring::new().summarize_logs();
+    for (index, expected_problem) in [(0, None), (2, Some("more edges than it restores"))] {
+        let edge = &mut summaries[index].lift_edges[0];
+        (edge.is_restore, edge.settlement.as_mut().unwrap().restored_amount) = (true, edge.amount);
+        let report = check_history(&summaries, &FaultHistory::default());
+        match expected_problem {
+            None => assert_eq!(
+                (report.violations.len(), report.lifted_amount, report.restored_amount),
+                (0, Amount(50), Amount(50))
+            ),
+            Some(text) => assert!(report.violations[0].message.contains(text)),
+        }
+    }
 }
 
 #[test]

@@ -70,6 +70,9 @@ fn run_attacker(seed: u64) {
     ];
     let mut signals = vec![Signal::Reveal(secret), Signal::Cancel, Signal::Poll, Signal::Shutdown, Signal::Unlock];
     signals.extend(verdicts.map(|verdict| Signal::Decided(verdict, None)));
+    let has_fault: bool = random.random();
+    // A fault can keep an honest initiator from ever revealing.
+    signals.retain(|signal| attacker == 0 || !has_fault || signal.get_secret().is_none());
     let mut time = draw_time(&mut random, ring.start, schedule);
     for _ in 0..random.random_range(1..=4) {
         time = if random.random() {
@@ -83,7 +86,7 @@ fn run_attacker(seed: u64) {
         let earliest_time = if attacker == 0 { ring.start } else { ring.start + SECOND / 2 };
         send_signal(&mut ring, time.max(earliest_time), [attacker, receiver], secret.get_lift_id(), signal);
     }
-    if random.random() {
+    if has_fault {
         let firm = ring.get_firm(attacker + random.random_range(1..HOP_COUNT));
         let kinds =
             [FaultKind::Pause(firm), FaultKind::Crash(firm, CrashKind::PowerLoss), FaultKind::Partition([firm].into())];
@@ -93,7 +96,9 @@ fn run_attacker(seed: u64) {
     }
     ring.simulation.run_for(SECOND / 2);
     ring.simulation.switch_clearing(false);
-    ring.simulation.run_until(ring.start + schedule.get_deadline() + 10 * SECOND);
+    // A lift does not age at a node without a connection.
+    let margin = if has_fault { 2 * DAY + 10 * MINUTE } else { 10 * SECOND };
+    ring.simulation.run_until(ring.start + schedule.get_deadline() + margin);
     for edge in (attacker + 1..attacker + HOP_COUNT - 1).map(|edge| edge % HOP_COUNT) {
         assert_eq!(ring.find_reservation(edge), None, "seed {seed}: the attacker holds an edge between honest firms");
     }
@@ -137,6 +142,33 @@ fn lying_initiator_takes_nothing_from_a_firm_that_pauses_or_crashes() {
     }
 }
 
+/// Returns the payables less the receivables of the firms whose neighbours are not the initiator.
+fn list_net_debts(ring: &Ring) -> Vec<Amount> {
+    let sum_debts =
+        |firm| ring.simulation.get_peers(firm).into_iter().map(|peer| ring.simulation.get_debt(firm, peer)).sum();
+    (2..HOP_COUNT - 1).map(|position| sum_debts(ring.get_firm(position))).collect()
+}
+
+/// Node 3 passes a false cancel on, while the initiator's reveal reaches only node 1.
+#[test]
+fn lying_intermediary_takes_nothing_from_an_initiator_whose_upstream_link_fails() {
+    let mut ring = Ring::start(HOP_COUNT, Options::default());
+    ring.drop_signals(3);
+    ring.withhold_signals(0, &[HOP_COUNT - 1]);
+    ring.run_until_reserved(HOP_COUNT - 1);
+    ring.simulation.switch_clearing(false);
+    let (lift_id, now) = (ring.find_reservation(0).unwrap().reserve.lift_id, ring.simulation.get_time());
+    send_signal(&mut ring, now, [3, 4], lift_id, Signal::Cancel);
+    ring.simulation.run_for(SECOND / 10);
+    let [initiator, last] = [0, HOP_COUNT - 1].map(|position| ring.get_firm(position));
+    ring.simulation.start_fault(FaultKind::CutLink(initiator, last), 2 * MINUTE);
+    ring.simulation.set_interceptor(initiator, None);
+    ring.simulation.run_for(10 * SECOND);
+    assert!(ring.is_cancelled(0) && !ring.is_locked(4) && !ring.is_cancelled(HOP_COUNT - 1));
+    ring.simulation.run_for(5 * MINUTE);
+    assert!(ring.is_cancelled(4) && ring.is_cancelled(HOP_COUNT - 1));
+}
+
 /// The initiator cancels, is silent until another loop has had time to take the unlocked debt of node 3 to node 2, and
 /// then commits. If that loop took it without room for the late commit, both would be split while they wait for room.
 #[test]
@@ -156,13 +188,11 @@ fn unlocked_debt_is_lifted_again_only_as_far_as_its_late_commit_has_room() {
         assert_eq!(ring.simulation.get_debt(debtor, creditor), DEBT - reverse_limit.min(DEBT));
 
         ring.simulation.switch_clearing(false);
+        let earlier_net_debts = list_net_debts(&ring);
         let commit = Signal::Decided(Verdict::Commit(secret), None);
         send_signal(&mut ring, now, [0, HOP_COUNT - 1], secret.get_lift_id(), commit);
         ring.simulation.run_for(SECOND);
-        for firm in (2..HOP_COUNT - 1).map(|position| ring.get_firm(position)) {
-            let debts = ring.simulation.get_peers(firm).into_iter().map(|peer| ring.simulation.get_debt(firm, peer));
-            assert_eq!(debts.sum::<Amount>(), Amount::ZERO, "net position with a reverse limit of {reverse_limit}");
-        }
+        assert_eq!(list_net_debts(&ring), earlier_net_debts, "reverse limit {reverse_limit}");
         assert_eq!(ring.simulation.get_debt(creditor, debtor), reverse_limit.min(DEBT));
         assert!(ring.simulation.summarize_logs().iter().all(|summary| summary.violations.is_empty()));
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use sinbrook_protocol::Amount;
+use sinbrook_protocol::{Amount, Time};
 use sinbrook_testnet::checker::{HistoryReport, LiftKey, LogSummary};
 use sinbrook_testnet::optimum::{Debt, compute_max_circulation};
 use sinbrook_testnet::simulator::{Reply, Simulation};
@@ -13,6 +13,11 @@ use crate::support::SimulationExt;
 
 /// The time that P5 allows, after which the network must also be silent.
 pub const REST_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// Returns the first 00:00 UTC after `time`.
+pub fn get_next_cut_off(time: Time) -> Time {
+    time.get_date().add_days(1).get_start()
+}
 
 /// Returns both ends of every trustline, each as a firm and its peer.
 pub fn list_ends(simulation: &Simulation) -> Vec<(u32, u32)> {
@@ -43,9 +48,13 @@ pub fn compute_optimum(simulation: &mut Simulation) -> Amount {
 
 /// Checks the `history` of a silent network, and the state of its nodes.
 pub fn check_at_rest(simulation: &Simulation, history: &HistoryReport) -> anyhow::Result<()> {
+    let busy_firms =
+        (0..simulation.get_firm_count()).filter(|&firm| simulation.get_node(firm).is_some_and(|node| !node.is_idle()));
     ensure!(
         simulation.is_idle(),
-        "silence: a node still has a timer or sends frames; {:?}",
+        "silence: the firms {:?} have timers, and the last frame is {:?} old; {:?}",
+        Vec::from_iter(busy_firms),
+        simulation.get_time() - simulation.get_last_frame_time(),
         history.violations.first()
     );
     if let Some(violation) = history.violations.first() {
@@ -54,6 +63,13 @@ pub fn check_at_rest(simulation: &Simulation, history: &HistoryReport) -> anyhow
     for (firm, peer) in list_ends(simulation) {
         check_end(simulation, firm, peer)?;
     }
+    let debts = list_ends(simulation).into_iter().map(|(firm, peer)| simulation.get_debt(firm, peer).max(Amount::ZERO));
+    let total_debt: Amount = debts.sum();
+    ensure!(
+        history.has_imports || total_debt == history.total_debt,
+        "balance: nodes show {total_debt}, not {}",
+        history.total_debt
+    );
     check_split_reports(simulation, history)
 }
 

@@ -52,21 +52,22 @@ fn waiting_lift_sends_nothing_and_writes_once_an_hour() {
     for position in [3, 8] {
         ring.simulation.start_fault(FaultKind::Sleep(ring.get_firm(position)), 3 * DAY);
     }
-    ring.simulation.run_for(30 * MINUTE);
+    // The edges that have committed pass their cut-off first, and the count ends before the next one.
+    ring.simulation.run_for(DAY + 30 * MINUTE);
     let (firm, last_frame_time) = (ring.get_firm(5), ring.simulation.get_last_frame_time());
     let count_commits = |simulation: &Simulation| simulation.get_node(firm).unwrap().get_statistics().commit_count;
     let (earlier_count, mut turn_count) = (count_commits(&ring.simulation), 0);
-    ring.simulation.run_until_condition(DAY, |_| {
+    ring.simulation.run_until_condition(23 * HOUR, |_| {
         turn_count += 1;
         false
     });
     assert!(ring.find_reservation(5).is_some());
     assert_eq!(
         (ring.simulation.get_last_frame_time(), count_commits(&ring.simulation)),
-        (last_frame_time, earlier_count + 24)
+        (last_frame_time, earlier_count + 23)
     );
     // Each of the four waiting firms takes three turns for each write.
-    assert!(turn_count <= 4 * 24 * 3 + 2, "{turn_count}");
+    assert!(turn_count <= 4 * 23 * 3 + 2, "{turn_count}");
     assert_eq!(ring.simulation.assert_promises(&[]).aborted_lift_count, 0);
 }
 
@@ -79,8 +80,7 @@ fn reservation_that_returns_after_the_initiator_has_forgotten_its_lift_is_releas
         ring.simulation.run_for(Duration::from_millis(5));
         ring.simulation.start_fault(FaultKind::Partition([last].into()), HOUR);
         ring.simulation.run_for(MINUTE);
-        assert_eq!(ring.simulation.get_disk(initiator).get_lift_count(), 0);
-        ring.simulation.start_fault(SHUT_DOWN(initiator), SECOND);
+        ring.simulation.start_fault(FaultKind::Crash(initiator, CrashKind::EmptyDisk), SECOND);
         assert_eq!(ring.simulation.assert_promises(&[]).total_debt, Amount::ZERO);
     });
 }

@@ -10,6 +10,7 @@ mod office_hours;
 mod queued_holds;
 mod recorder;
 mod resolution;
+mod restores;
 mod splits;
 mod trade;
 
@@ -28,8 +29,8 @@ use sinbrook_testnet::checker::{FaultHistory, HistoryReport, LogSummary, check_h
 use sinbrook_testnet::report::compute_percent;
 use sinbrook_testnet::simulator::{Fault, Options, Simulation};
 
-use crate::invariants::{REST_TIMEOUT, check_at_rest, compute_optimum, has_resolved_all};
-use crate::support::HOUR;
+use crate::invariants::{REST_TIMEOUT, check_at_rest, compute_optimum, get_next_cut_off, has_resolved_all};
+use crate::support::{HOUR, SECOND, SimulationExt};
 use faults::{FaultInjector, Severity};
 use office_hours::OfficeHours;
 use recorder::Recorder;
@@ -140,6 +141,11 @@ impl Scenario {
         let recorder = Recorder::install(&mut simulation);
         let trade = Trade::open(&mut random, &mut simulation);
         assert!(simulation.run_until_idle(REST_TIMEOUT), "silence: opening the trustlines does not end");
+        if options.seed % 3 == 0 {
+            // The first lifts commit on both sides of the time that decides their cut-off, or across midnight.
+            let lead_time = choose_value(&mut random, &[Duration::ZERO, HOUR]) + draw_duration(&mut random, 5 * SECOND);
+            simulation.run_until(get_next_cut_off(simulation.get_time()) - lead_time);
+        }
         simulation.switch_clearing(true);
         let severity = choose_value(&mut random, severities);
         let has_office_hours = severity == Severity::OfficeHours || (severity == Severity::Overdue && random.random());
@@ -202,6 +208,8 @@ impl Scenario {
         let faults = FaultHistory { unreachable_firms: firms.collect(), healed_at };
         let history = check_history(&summaries, &faults);
         check_at_rest(&self.simulation, &history)?;
+        let late_commit_count = history.unlocked_edge_counts[1];
+        ensure!(late_commit_count == 0 || !history.splits.is_empty(), "late commit: an unlocked edge has committed");
         splits::check_splits(&self.simulation, &summaries, &history, counts)?;
         resolution::check_resolution_times(&self.simulation, &summaries)?;
         if self.injector.severity == Severity::Single {
@@ -227,16 +235,37 @@ impl Scenario {
         Ok(())
     }
 
+    /// Checks that every provisional amount becomes final, except in logs that wrong clocks have dated in the future.
+    fn check_cut_off(&mut self) -> anyhow::Result<()> {
+        let start = self.simulation.get_time();
+        run_until_time(&mut self.simulation, get_next_cut_off(start + 3 * HOUR) + HOUR)?;
+        for LogSummary { firm, peer, provisional_amount, .. } in self.simulation.summarize_logs() {
+            let is_in_future = self.simulation.get_view(firm, peer).record.state.booked_at > self.simulation.get_time();
+            ensure!(
+                provisional_amount.0 == 0 || is_in_future,
+                "cut-off: {provisional_amount} of the debt of firm {peer} to firm {firm} is still provisional"
+            );
+        }
+        Ok(())
+    }
+
     fn run(&mut self) -> anyhow::Result<(Vec<LogSummary>, Counts)> {
         self.run_fault_phase()?;
+        self.check_promises()
+    }
+
+    fn check_promises(&mut self) -> anyhow::Result<(Vec<LogSummary>, Counts)> {
         let mut counts = Counts::new();
         self.check_healing_phase(&mut counts)?;
         self.check_progress()?;
+        self.check_cut_off()?;
         let (summaries, history) = self.check_healing_phase(&mut Counts::new())?;
         let totals = [
             ("committed lifts", history.committed_lift_counts.values().sum()),
             ("aborted lifts", history.aborted_lift_count),
             ("lifts that waited over an hour", resolution::count_long_waits(&summaries)),
+            ("unlocked edges", history.unlocked_edge_counts[0]),
+            ("runs with a restore", u64::from(history.restored_amount.0 > 0)),
             ("invoices", history.invoice_count),
             ("faults", self.simulation.get_faults().len() as u64),
         ];

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason, ReleaseTarget, Terms};
+use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason, ReleaseTarget, Setting, Terms};
 use sinbrook_testnet::simulator::{Simulation, build_invoice};
 
 use super::{Random, choose_value, draw_duration};
@@ -69,11 +69,35 @@ impl Trade {
         }
     }
 
-    /// Posts documents at random times within `period`. Clients send some of them twice.
+    /// Posts an invoice of `amount` from each creditor of `edges` to its debtor.
+    pub fn post_invoices(
+        &mut self,
+        simulation: &mut Simulation,
+        edges: impl IntoIterator<Item = (u32, u32)>,
+        amount: Amount,
+    ) {
+        for (creditor, debtor) in edges {
+            simulation.submit(simulation.get_time(), creditor, debtor, build_invoice(self.take_number(), amount));
+        }
+    }
+
+    /// Posts documents anywhere at random times within `period`.
     pub fn post_documents(&mut self, random: &mut Random, simulation: &mut Simulation, period: Duration) {
-        let ends = list_ends(simulation);
-        for _ in 0..random.random_range(0..=2 * simulation.get_firm_count()) {
-            let (firm, peer) = choose_value(random, &ends);
+        let count = random.random_range(0..=2 * simulation.get_firm_count());
+        self.post_documents_between(random, simulation, &list_ends(simulation), count, period);
+    }
+
+    /// Posts `count` documents from random `ends` at random times within `period`. Clients send some of them twice.
+    pub fn post_documents_between(
+        &mut self,
+        random: &mut Random,
+        simulation: &mut Simulation,
+        ends: &[(u32, u32)],
+        count: u32,
+        period: Duration,
+    ) {
+        for _ in 0..count {
+            let (firm, peer) = choose_value(random, ends);
             let (firm, peer, document) = self.draw_document(random, firm, peer);
             let time = simulation.get_time() + draw_duration(random, period);
             let index = simulation.submit(time, firm, peer, document);
@@ -110,6 +134,8 @@ impl Trade {
                 daily_approval_limit: choose_value(random, &[None, Some(TIGHT_LIMIT)]),
             }),
             8 if random.random_bool(0.1) => DocumentBody::Close,
+            9 if random.random_bool(0.5) => DocumentBody::Finalize,
+            10 if random.random_bool(0.3) => DocumentBody::Amend(vec![Setting::Corrections(random.random())]),
             _ => DocumentBody::Invoice { amount, issue_date: None, due_date: None },
         };
         (firm, peer, Document { number, body })
