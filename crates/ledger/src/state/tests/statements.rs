@@ -257,3 +257,14 @@ fn large_statement_takes_effect_with_its_last_part_and_repeats_as_a_difference()
     rows[1].invoice = "inv 00".into();
     assert!(Statement::build_documents("two spellings", build_header(96), rows).is_err());
 }
+
+#[test]
+fn side_that_has_scanned_too_many_rows_waits_for_the_next_day() {
+    let mut log = create_books_log();
+    log.replay.state.parties[SELLER].count_scanned_rows(9_999_995, Date(100));
+    let results = [100, 100, 101].map(|day| {
+        log.set_day(day);
+        log.issue_statement(build_header(day), &[("A", 400), ("B", 500)]).is_ok()
+    });
+    assert_eq!(results, [true, false, true]);
+}
