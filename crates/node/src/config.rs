@@ -89,6 +89,8 @@ pub struct Config {
     pub api_token: String,
     /// The bearer token for `GET` requests only.
     pub read_only_api_token: String,
+    /// Where the node writes an encrypted backup each day. It should be on another disk.
+    pub backup_directory: Option<PathBuf>,
     /// How many partners store the recovery record. The default is the maximum of three.
     pub recovery_holder_count: Option<usize>,
     /// The part of each day in which the node clears, until `PUT /v1/clearing` overrides it.
@@ -105,6 +107,7 @@ impl Config {
             currency: currency.to_ascii_uppercase(),
             clearing: true,
             clearing_hours: None,
+            backup_directory: None,
             recovery_holder_count: None,
             listen_address: None,
             advertised_address: None,

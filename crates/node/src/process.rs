@@ -21,6 +21,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::api::{AppState, serve_api};
+use crate::backup::follow_backup_schedule;
 use crate::calendar::read_wall_clock;
 use crate::config::{Config, ConfigError, IDENTITY_FILE_NAME, load_identity};
 use crate::contacts::{ContactBook, Contacts};
@@ -191,6 +192,9 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     tracing::info!(name = config.name, %public_key, api_url = config.get_api_url(), "the node is running");
     let state = AppState::new(handle.clone(), config, data_directory, identity, endpoint.clone());
     state.service.convert_transfers().await;
+    if let Some(directory) = &state.config.backup_directory {
+        tokio::spawn(follow_backup_schedule(state.clone(), data_directory.join(directory)));
+    }
     tokio::spawn(follow_recovery(state.clone(), recovery_events));
     tokio::spawn(endpoint.clone().resume_invitations());
     tokio::spawn(endpoint.clone().dial_own_addresses());

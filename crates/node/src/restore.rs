@@ -11,12 +11,13 @@ use sinbrook_protocol::recovery::RESTORE_KEY;
 use sinbrook_protocol::{Identity, PublicKey, Signer};
 use tempfile::NamedTempFile;
 
-use crate::backup::{BackupError, persist_file, remove_checksum};
+use crate::backup::{BackupError, open_backup, persist_file, remove_checksum};
 use crate::config::{
     CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, generate_bound_token, is_bound_token, parse_identity,
     set_tokens,
 };
 use crate::files::{attach_path, create_private_directory, read_text_file, remove_temporary_files, write_private_file};
+use crate::phrase::RecoveryPhrase;
 use crate::store::{self, LEDGER_FILE_NAME, StoreError};
 use crate::transfer_archive::{move_corrupt_transfers, restore_transfers};
 
@@ -29,10 +30,11 @@ pub struct Restoration {
 }
 
 /// Restores the backup at `path` into `data_directory`. The directory keeps its settings, and the later of the two keys.
+/// An encrypted backup needs `phrase`, unless the directory has its key.
 ///
 /// The ledger comes last. Without it the directory is one that has lost its ledger, and a repeat completes it.
-pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Restoration, BackupError> {
-    let mut backup = File::open(path).map_err(attach_path(path))?;
+pub fn restore_backup(path: &Path, data_directory: &Path, phrase: Option<RecoveryPhrase>) -> Result<Restoration, BackupError> {
+    let backup = File::open(path).map_err(attach_path(path))?;
     create_private_directory(data_directory)?;
     let _lock = store::lock_directory(data_directory)?;
     let (ledger_path, wal_path) = (data_directory.join(LEDGER_FILE_NAME), store::get_wal_path(data_directory));
@@ -43,7 +45,12 @@ pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Restoration,
     }
     remove_temporary_files(data_directory);
     let mut ledger = NamedTempFile::new_in(data_directory).map_err(attach_path(data_directory))?;
-    io::copy(&mut backup, &mut ledger).map_err(attach_path(path))?;
+    let mut phrases = RecoveryPhrase::list_phrases(&fs::read_to_string(data_directory.join(IDENTITY_FILE_NAME)).unwrap_or_default());
+    phrases.extend(phrase);
+    io::copy(&mut open_backup(&backup, &phrases)?, &mut ledger).map_err(|error| match error.kind() {
+        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => BackupError::Damaged(error.to_string()),
+        _ => attach_path(path)(error).into(),
+    })?;
     let BackupFiles { key_text, identity, config_text, config } = unpack_backup(&ledger)?;
     let key_order = compare_keys(&identity, data_directory)?;
     let mut notes = Vec::new();

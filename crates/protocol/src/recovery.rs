@@ -91,8 +91,6 @@ pub enum RecoveryMessage {
         last_stamp: Option<Time>,
         /// It has room for segments with entries.
         accepts_logs: bool,
-        /// The sender has lost its disk since it last compared this trustline's log.
-        has_lost_disk: bool,
     },
     /// Replaces the sealed [`Locator`]. It has no answer.
     Locator(ByteBuf),
@@ -111,6 +109,8 @@ pub enum RecoveryMessage {
     Segments(#[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_FETCHED_SEGMENTS>")] Vec<ByteBuf>),
     /// Deletes all segments.
     Discard,
+    /// The sender has lost its disk since it last compared this trustline's log. It precedes that comparison.
+    LostDisk,
 }
 
 impl RecoveryMessage {

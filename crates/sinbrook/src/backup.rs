@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use std::process::{self, Child, Stdio};
 use std::task::Poll;
 
+use anyhow::Context;
 use clap::{Args, Subcommand};
 use serde_json::json;
-use sinbrook_node::backup::PendingBackup;
+use sinbrook_node::backup::{BackupError, Encryption, PendingBackup};
 use sinbrook_node::restore::{Restoration, restore_backup};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -20,9 +21,19 @@ pub const CONFIRMATION_NOTE: &str = "The node takes its later settings from the 
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Write the key, the settings and the ledger to one new file. The node may be running
-    Backup(Arguments),
+    /// Write the key, the settings and the ledger to one new file, encrypted with the recovery phrase
+    ///
+    /// The node may be running.
+    Backup {
+        #[command(flatten)]
+        arguments: Arguments,
+        /// Write a file that restores without the recovery phrase. Whoever has it can act as the firm
+        #[arg(long)]
+        unencrypted: bool,
+    },
     /// Restore a backup into a directory that has no ledger
+    ///
+    /// The recovery phrase is read from SINBROOK_RECOVERY_PHRASE or from standard input, unless the directory has the key.
     Restore(Arguments),
 }
 
@@ -40,12 +51,26 @@ pub struct Arguments {
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     let (text, arguments) = match command {
-        Command::Backup(arguments) => {
-            create_backup(&arguments.data_directory, &arguments.file)?;
-            (format!("Wrote {}. It holds the private key, so keep it secret.", arguments.file.display()), arguments)
+        Command::Backup { arguments, unencrypted } => {
+            let encryption = if unencrypted { Encryption::Never } else { Encryption::OncePhraseIsKnown };
+            let note = match (create_backup(&arguments.data_directory, &arguments.file, encryption)?, unencrypted) {
+                (true, _) => "Restoring it needs the recovery phrase, which `sinbrook recovery-phrase` prints.",
+                (false, true) => "It is not encrypted and has the private key, so keep it secret.",
+                (false, false) => {
+                    "It is not encrypted and has the private key, so keep it secret. Backups are encrypted once you have \
+                     written down `sinbrook recovery-phrase`."
+                }
+            };
+            (format!("Wrote {}. {note}", arguments.file.display()), arguments)
         }
         Command::Restore(arguments) => {
-            let Restoration { config, notes } = restore_backup(&arguments.file, &arguments.data_directory)?;
+            let Restoration { config, notes } = match restore_backup(&arguments.file, &arguments.data_directory, None) {
+                Err(error @ BackupError::NeedsPhrase) => {
+                    let phrase = crate::recovery::ask_phrase().context(error)?;
+                    restore_backup(&arguments.file, &arguments.data_directory, Some(phrase))?
+                }
+                result => result?,
+            };
             notes.iter().for_each(|note| eprintln!("{note}"));
             let text = format!(
                 "Restored {}. Make sure that its previous node is stopped, then run: sinbrook run --data-directory {}\n\
@@ -84,9 +109,9 @@ fn spawn_cleanup_process(directory: &Path) -> io::Result<Child> {
     command.env_clear().process_group(0).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()
 }
 
-/// Writes a backup to the new file `path`. The incomplete copy has the private key, so a stop signal deletes it, and
+/// Writes a backup to the new file `path`, and returns whether it is encrypted. The incomplete copy has the private key, so a stop signal deletes it, and
 /// another process does so after SIGKILL.
-fn create_backup(data_directory: &Path, path: &Path) -> anyhow::Result<()> {
+fn create_backup(data_directory: &Path, path: &Path, encryption: Encryption) -> anyhow::Result<bool> {
     let mut cleanup_process = None;
     let result = block_on(async {
         let mut temporary_directory = None;
@@ -95,7 +120,7 @@ fn create_backup(data_directory: &Path, path: &Path) -> anyhow::Result<()> {
             temporary_directory = Some(backup.get_temporary_directory().to_owned());
             // A system without a shell still needs its backup.
             cleanup_process = spawn_cleanup_process(backup.get_temporary_directory()).ok();
-            Ok(tokio::task::spawn_blocking(move || backup.finish(&data_directory)).await??)
+            Ok(tokio::task::spawn_blocking(move || backup.finish(&data_directory, encryption)).await??)
         };
         tokio::select! {
             biased;

@@ -46,6 +46,9 @@ pub struct Arguments {
     /// Where to serve the HTTP API [default: a free port on 127.0.0.1]
     #[arg(long, value_name = "IP:PORT")]
     api_address: Option<SocketAddr>,
+    /// An existing directory, best on another disk, into which the node writes an encrypted backup each day
+    #[arg(long, value_name = "DIR")]
+    backup_directory: Option<PathBuf>,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -66,6 +69,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let api_address = choose_address(arguments.api_address, Ipv4Addr::LOCALHOST.into(), arguments.listen_address)?;
     let mut config = Config::new(&arguments.name, &arguments.currency, api_address);
     (config.registration_number, config.postal_address) = (arguments.registration_number, arguments.postal_address);
+    let resolve_directory = |path: PathBuf| path.canonicalize().with_context(|| format!("--backup-directory {}", path.display()));
+    config.backup_directory = arguments.backup_directory.map(resolve_directory).transpose()?;
     if !arguments.no_listen {
         let listen_address = choose_address(arguments.listen_address, Ipv4Addr::UNSPECIFIED.into(), Some(api_address))?;
         (config.listen_address, config.relay) = (Some(listen_address), arguments.relay);

@@ -8,6 +8,7 @@ use anyhow::{anyhow, ensure};
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 use sinbrook_node::api::recovery::{Phrase, Recovery, RecoveryState};
+use sinbrook_node::backup::BackupStatus;
 use sinbrook_node::client::Client;
 use sinbrook_node::config::IDENTITY_FILE_NAME;
 use sinbrook_node::own_key::read_phrase_offline;
@@ -76,6 +77,12 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             lines.extend(
                 recovery.recovered_until.map(|time| format!("Lost    any setting or queued document after {time:.0}")),
             );
+            lines.push(match &recovery.daily_backup {
+                None => "Backup  none; set backup_directory in config.toml for a daily one".into(),
+                Some(BackupStatus { error: Some(error), .. }) => format!("Backup  failed: {error}"),
+                Some(BackupStatus { written_at: Some(time), .. }) => format!("Backup  written at {time:.0}"),
+                Some(_) => "Backup  not written yet".into(),
+            });
             lines.push(format!("Holds   {} bytes for {} partners", recovery.held_bytes, recovery.held_count));
             action.print_result(&json!(recovery), &lines.join("\n"))
         }

@@ -8,7 +8,7 @@ use utoipa_axum::routes;
 
 use super::reports::send_file;
 use super::{ApiError, AppState};
-use crate::backup::create_temporary_backup;
+use crate::backup::{Encryption, create_temporary_backup};
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
     OpenApiRouter::new().routes(routes!(download_backup))
@@ -16,7 +16,8 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 
 /// Download a backup for `sinbrook restore`
 ///
-/// It holds the private key and the API tokens, so it is a `POST`, which the read-only token cannot send.
+/// It is encrypted with the recovery phrase, unless `needs_phrase` of `GET /v1/recovery` is true. It holds the private
+/// key, so this is a `POST`, which the read-only token cannot send.
 #[utoipa::path(post, path = "/v1/backup", tag = "node",
     responses((status = 200, content_type = "application/octet-stream")))]
 async fn download_backup(State(state): State<AppState>) -> Result<impl IntoResponse, ApiError> {
@@ -24,7 +25,7 @@ async fn download_backup(State(state): State<AppState>) -> Result<impl IntoRespo
     state.engine.flush().await;
     let contacts = state.contacts.clone();
     let create_file = move || {
-        let backup = create_temporary_backup(&state.data_directory, &state.data_directory);
+        let backup = create_temporary_backup(&state.data_directory, &state.data_directory, Encryption::OncePhraseIsKnown);
         // This unlinks the file, so nothing is left behind when the download ends.
         backup.map(|backup| backup.into_file()).map_err(ApiError::internal)
     };

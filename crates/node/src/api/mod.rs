@@ -96,6 +96,8 @@ pub struct AppState {
     pub(crate) links: LinkFinder,
     /// Makes the node stop, and start again with the files of its data directory.
     pub(crate) restart_signal: Arc<tokio::sync::Notify>,
+    /// The state of the daily backups, if the node writes them.
+    pub(crate) backup_status: watch::Sender<Option<crate::backup::BackupStatus>>,
     limits: limits::Limits,
 }
 
@@ -128,6 +130,7 @@ impl AppState {
             peers: endpoint.peers.clone(),
             endpoint,
             restart_signal: Arc::default(),
+            backup_status: watch::Sender::new(None),
             limits: limits::Limits::new(),
             links,
             engine,

@@ -16,6 +16,7 @@ use utoipa_axum::routes;
 
 use super::trustlines::build_peer_reference;
 use super::{ApiError, AppState, Json};
+use crate::backup::BackupStatus;
 use crate::calendar::to_timestamp;
 use crate::contacts::Contacts;
 use crate::phrase::RecoveryPhrase;
@@ -37,6 +38,8 @@ pub struct Recovery {
     pub recovered_until: Option<Timestamp>,
     /// The node was upgraded from a release without a recovery phrase, and nobody has asked for it yet.
     pub needs_phrase: bool,
+    /// Null unless `config.toml` has a `backup_directory`.
+    pub daily_backup: Option<BackupStatus>,
     /// The number of partners whose record this node holds.
     pub held_count: usize,
     /// The size of those records.
@@ -85,6 +88,7 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 #[utoipa::path(get, path = "/v1/recovery", tag = "node", responses((status = 200, body = Recovery)))]
 async fn get_recovery(State(state): State<AppState>) -> Json<Recovery> {
     let (own_key, contacts) = (state.identity.get_public_key(), state.contacts.get());
+    let daily_backup = state.backup_status.borrow().clone();
     let describe_recovery = move |node: &Node| {
         let (status, (held_count, held_bytes)) = (node.get_recovery_status(), node.count_held_records());
         let describe_holder = |holder: &HolderStatus| {
@@ -106,6 +110,7 @@ async fn get_recovery(State(state): State<AppState>) -> Json<Recovery> {
             holders: status.holders.iter().filter_map(describe_holder).collect(),
             recovered_until: status.recovered_until.map(to_timestamp),
             needs_phrase: contacts.needs_phrase,
+            daily_backup,
             held_count,
             held_bytes,
         }

@@ -52,7 +52,7 @@ pub struct Store {
     commit_count: usize,
     /// A commit has failed, so the files may differ from what `log` and `connection` remember.
     has_failed: bool,
-    copies_locator: bool,
+    is_dialable: bool,
     _directory_lock: File,
 }
 
@@ -101,16 +101,16 @@ impl Store {
             write_count: 0,
             commit_count: 0,
             has_failed: false,
-            copies_locator: false,
+            is_dialable: true,
             _directory_lock: directory_lock,
         })
     }
 
     /// Keeps the addresses of the holders beside the ledger too. A node that nobody can dial needs them after its loss.
     pub(crate) fn start_locator_copy(&mut self) -> Result<(), StoreError> {
-        self.copies_locator = true;
+        self.is_dialable = false;
         let records = self.open_reader()?.read_prefix(LOCATOR_KEY)?;
-        records.iter().for_each(|record| locator::update_copy(&self.data_directory, record));
+        records.iter().for_each(|record| locator::update_copy(&self.data_directory, record, self.is_dialable));
         Ok(())
     }
 
@@ -132,9 +132,9 @@ impl Store {
     /// Writes `batch` as one transaction, and returns when it is durable. After an error the process must stop.
     pub fn commit(&mut self, batch: WriteBatch) -> Result<(), StoreError> {
         self.has_failed = true;
-        for write in batch.writes.iter().filter(|_| self.copies_locator) {
+        for write in &batch.writes {
             if let Write::Record(record) = write {
-                locator::update_copy(&self.data_directory, record);
+                locator::update_copy(&self.data_directory, record, self.is_dialable);
             }
         }
         if !self.log.append_batch(&batch)? {

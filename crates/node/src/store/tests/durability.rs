@@ -15,8 +15,9 @@ use std::os::unix::fs::MetadataExt;
 use tempfile::TempDir;
 
 use super::*;
-use crate::backup::PendingBackup;
+use crate::backup::{Encryption, PendingBackup};
 use crate::files::write_private_file;
+use crate::phrase::RecoveryPhrase;
 use crate::restore::restore_backup;
 
 #[derive(Default)]
@@ -194,8 +195,8 @@ fn private_files_backups_and_restored_ledgers_survive() {
     write_private_file(directory.path(), "config.toml", &settings).unwrap();
 
     let backup = PendingBackup::create(&backup_directory.path().join("backup")).unwrap();
-    backup.finish(simulate_power_loss(&directory).path()).unwrap();
-    restore_backup(&simulate_power_loss(&backup_directory).path().join("backup"), restored_directory.path()).unwrap();
+    backup.finish(simulate_power_loss(&directory).path(), Encryption::Always).unwrap();
+    restore_backup(&simulate_power_loss(&backup_directory).path().join("backup"), restored_directory.path(), RecoveryPhrase::load(directory.path()).ok()).unwrap();
     check_restart(simulate_power_loss(&restored_directory).path(), 1);
 }
 

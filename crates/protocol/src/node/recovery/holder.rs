@@ -113,7 +113,6 @@ impl Node {
             locator: self.find_value(&format_link_key(LOCATOR_PREFIX, link)),
             last_stamp: held.accounts.get(&link).and_then(|account| account.last_stamp),
             accepts_logs: held.has_room(link, 0, LOG_QUOTAS),
-            has_lost_disk: self.has_lost_disk(link),
         };
         if !self.is_owner_blocked(link) {
             self.send_recovery_message(link, inventory);

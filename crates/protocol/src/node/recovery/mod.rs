@@ -233,8 +233,9 @@ impl Node {
             let timeout = if self.is_restored() { RESTORE_TIMEOUT } else { START_TIMEOUT };
             self.recovery.gate = Gate::Closed { deadline: Some(now + timeout) };
         }
-        if self.links[link.get_index()].replica.record.ledger_version >= RECOVERY_VERSION {
+        if self.supports_recovery(link) {
             self.send_inventory(link);
+            self.report_lost_disk(link);
         } else {
             self.record_answer(link, false);
         }
@@ -255,11 +256,11 @@ impl Node {
     ) -> Result<(), Violation> {
         let Some(session) = self.recovery.sessions.get_mut(&link) else { return Ok(()) };
         match message {
-            RecoveryMessage::Inventory { locator, last_stamp, accepts_logs, has_lost_disk } => {
+            RecoveryMessage::Inventory { locator, last_stamp, accepts_logs } => {
                 if std::mem::replace(&mut session.has_inventory, true) {
                     return Err("a second inventory of the recovery record".into());
                 }
-                (session.accepts_logs, session.has_peer_lost_disk) = (accepts_logs, has_lost_disk);
+                session.accepts_logs = accepts_logs;
                 self.handle_inventory(now, link, locator, last_stamp);
             }
             RecoveryMessage::Segments(segments) => self.handle_segments(now, link, segments)?,
@@ -268,6 +269,7 @@ impl Node {
             RecoveryMessage::Locator(bytes) => self.hold_locator(link, bytes)?,
             RecoveryMessage::Store(header, bytes) => self.hold_segment(link, header, bytes)?,
             RecoveryMessage::Fetch => self.send_held_segments(link)?,
+            RecoveryMessage::LostDisk => session.has_peer_lost_disk = true,
             RecoveryMessage::Discard => self.discard_segments(link)?,
         }
         Ok(())
@@ -325,6 +327,16 @@ impl Node {
         self.recovery.stale_counts.contains_key(&link) || (self.is_restored() && !has_caught_up)
     }
 
+    fn report_lost_disk(&mut self, link: LinkId) {
+        if self.has_lost_disk(link) && self.recovery.sessions.contains_key(&link) && self.supports_recovery(link) {
+            self.send_message(link, Message::Recovery(RecoveryMessage::LostDisk));
+        }
+    }
+
+    fn supports_recovery(&self, link: LinkId) -> bool {
+        self.links[link.get_index()].replica.record.ledger_version >= RECOVERY_VERSION
+    }
+
     /// Records that `link` must catch up, and has had at least `entry_count` entries.
     fn mark_stale(&mut self, link: LinkId, entry_count: u64) {
         let count = *self
@@ -342,7 +354,7 @@ impl Node {
 
     fn finish_restore(&mut self, now: Time) {
         for link in self.iter_links() {
-            if self.has_lost_disk(link) {
+            if self.recovery.key.is_some() && self.has_lost_disk(link) {
                 self.mark_stale(link, 0);
             }
         }
@@ -373,6 +385,7 @@ impl Node {
     fn resume_links(&mut self, now: Time) {
         let links = self.recovery.deferred_starts.keys().copied().filter(|&link| !self.is_link_waiting(link));
         for link in Vec::from_iter(links) {
+            self.report_lost_disk(link);
             let id = self.links[link.get_index()].replica.get_connection_id();
             match self.recovery.deferred_starts.remove(&link) {
                 Some(DeferredStart::SendHello) => {

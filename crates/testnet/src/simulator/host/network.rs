@@ -344,7 +344,7 @@ impl Host {
         traffic.peak_message_rate = traffic.peak_message_rate.max(traffic.second_message_count);
     }
 
-    fn schedule_redial(&mut self, slot: u32, time: Time) {
+    pub(super) fn schedule_redial(&mut self, slot: u32, time: Time) {
         self.neighbours[slot as usize].redial_time = time;
         self.schedule(time, Input::Redial(slot));
     }

@@ -1,5 +1,8 @@
 //! Backups: one SQLite file with a copy of the ledger and, in an extra table, the other files of the data directory.
 
+mod encryption;
+mod schedule;
+
 use std::fs::{File, Permissions};
 use std::io::{self, Read, Seek, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
@@ -11,6 +14,11 @@ use rustix::fs::Access;
 use sinbrook_protocol::{Digest, PublicKey};
 use tempfile::{NamedTempFile, TempDir};
 
+pub(crate) use self::encryption::open_backup;
+pub use self::schedule::BackupStatus;
+pub(crate) use self::schedule::follow_backup_schedule;
+use crate::contacts::Contacts;
+use crate::phrase::RecoveryPhrase;
 use crate::config::{CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME};
 use crate::files::{FileError, PARTIAL_PREFIX, attach_path, read_text_file};
 use crate::store::{self, LEDGER_FILE_NAME, StoreError};
@@ -51,7 +59,7 @@ pub enum BackupError {
          write it to another disk with `sinbrook backup`"
     )]
     NoSpace {
-        /// The size of the databases, and a reserve.
+        /// The size of the databases, plain and encrypted, and a reserve.
         required_bytes: u64,
         /// What the disk has.
         free_bytes: u64,
@@ -59,6 +67,9 @@ pub enum BackupError {
     /// The file to restore is incomplete, damaged or something else.
     #[error("the file is not an intact Sinbrook backup: {0}")]
     Damaged(String),
+    /// No given phrase decrypts the file.
+    #[error("the backup needs the recovery phrase of the key that the firm had when it was written")]
+    NeedsPhrase,
     /// Restoring would replace a ledger, which may be newer.
     #[error("{} exists, and a restore never replaces a ledger; restore into a new directory", .0.display())]
     LedgerExists(PathBuf),
@@ -80,16 +91,53 @@ pub enum BackupError {
     },
 }
 
-/// Writes a backup of the node in `data_directory`, which may be running, to a private file in `output_directory`.
-pub fn create_temporary_backup(data_directory: &Path, output_directory: &Path) -> Result<NamedTempFile, BackupError> {
-    let file = NamedTempFile::new_in(output_directory).map_err(attach_path(output_directory))?;
-    write_backup(data_directory, &file)?;
-    Ok(file)
+/// When a backup is encrypted with the recovery phrase.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Encryption {
+    /// Always.
+    Always,
+    /// Unless the directory comes from a release without that phrase, and nobody has asked for it. Its owner could not
+    /// restore such a backup.
+    OncePhraseIsKnown,
+    /// Never.
+    Never,
 }
 
-fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<(), BackupError> {
+/// Writes a backup of the node in `data_directory`, which may be running, to a private file in `output_directory`.
+pub fn create_temporary_backup(
+    data_directory: &Path,
+    output_directory: &Path,
+    encryption: Encryption,
+) -> Result<NamedTempFile, BackupError> {
+    let file = NamedTempFile::new_in(output_directory).map_err(attach_path(output_directory))?;
+    Ok(complete_backup(data_directory, file, encryption)?.0)
+}
+
+/// Writes a backup to the empty `file`. Returns the file that has it, and whether that is an encrypted one beside `file`.
+fn complete_backup(
+    data_directory: &Path,
+    file: NamedTempFile,
+    encryption: Encryption,
+) -> Result<(NamedTempFile, bool), BackupError> {
+    let _copy_lock = COPY_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+    let phrase = write_backup(data_directory, &file)?;
+    let needs_phrase = || match Contacts::load(data_directory) {
+        Err(StoreError::OlderFormat(_)) => Ok(true),
+        result => result.map(|contacts| contacts.needs_phrase),
+    };
+    if encryption == Encryption::Never || (encryption == Encryption::OncePhraseIsKnown && needs_phrase()?) {
+        return Ok((file, false));
+    }
+    let directory = file.path().parent().unwrap_or(data_directory);
+    let mut output = NamedTempFile::new_in(directory).map_err(attach_path(directory))?;
+    let result = encryption::encrypt_file(file.as_file(), output.as_file(), &phrase).and_then(|()| output.rewind());
+    result.map_err(attach_path(output.path()))?;
+    Ok((output, true))
+}
+
+/// Writes a plain backup to `file`, and returns the phrase of its key.
+fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<RecoveryPhrase, BackupError> {
     Config::load(data_directory)?;
-    let copy_lock = COPY_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
     check_free_space(data_directory, file)?;
     store::copy_ledger(data_directory, file.path())?;
     if rustix::fs::access(data_directory, Access::WRITE_OK).is_ok() {
@@ -97,7 +145,6 @@ fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<(), Backu
     } else {
         back_up_read_only_transfers(data_directory, file.path())?;
     }
-    drop(copy_lock);
 
     let connection = Connection::open(file.path())?;
     connection.execute_batch(
@@ -105,10 +152,10 @@ fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<(), Backu
     )?;
     let add_file = |name: &str, content: String| connection.execute("INSERT INTO files VALUES (?, ?)", (name, content));
     // A replacement writes these in the opposite order, so no backup has the new key with the old tokens.
-    for name in [IDENTITY_FILE_NAME, CONFIG_FILE_NAME] {
-        let path = data_directory.join(name);
-        add_file(name, read_text_file(&path)?)?;
-    }
+    let key_text = read_text_file(&data_directory.join(IDENTITY_FILE_NAME))?;
+    let phrase = RecoveryPhrase::list_phrases(&key_text).into_iter().next();
+    add_file(IDENTITY_FILE_NAME, key_text)?;
+    add_file(CONFIG_FILE_NAME, read_text_file(&data_directory.join(CONFIG_FILE_NAME))?)?;
     let append_checksum = |mut file: &File| {
         // SQLite opens the file by its path, and creates an empty database if it has been deleted.
         let metadata = file.metadata()?;
@@ -119,7 +166,8 @@ fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<(), Backu
         file.write_all(&checksum)?;
         file.rewind()
     };
-    Ok(append_checksum(file.as_file()).map_err(attach_path(file.path()))?)
+    append_checksum(file.as_file()).map_err(attach_path(file.path()))?;
+    Ok(phrase.ok_or_else(|| ConfigError::MissingKey(data_directory.into()))?)
 }
 
 /// Fails if the backup in `file` could fill the disk of `data_directory`, since a node stops when a commit fails.
@@ -136,7 +184,7 @@ fn check_free_space(data_directory: &Path, file: &NamedTempFile) -> Result<(), B
         let disk = rustix::fs::fstatvfs(file)?;
         // Some file systems report no size.
         let free_bytes = (disk.f_blocks > 0).then(|| disk.f_bavail.saturating_mul(disk.f_frsize));
-        io::Result::Ok(free_bytes.map(|free_bytes| (sizes.sum::<u64>() + RESERVED_BYTES, free_bytes)))
+        io::Result::Ok(free_bytes.map(|free_bytes| (2 * sizes.sum::<u64>() + RESERVED_BYTES, free_bytes)))
     };
     match measure_space().map_err(attach_path(data_directory))? {
         Some((required_bytes, free_bytes)) if free_bytes < required_bytes => {
@@ -217,10 +265,12 @@ impl PendingBackup {
         self.directory.path()
     }
 
-    /// Writes a backup of the node in `data_directory` to the new file, completely or not at all.
-    pub fn finish(self, data_directory: &Path) -> Result<(), BackupError> {
-        write_backup(data_directory, &self.file)?;
-        Ok(persist_file(self.file, self.path.parent().unwrap_or(&self.path), &self.path)?)
+    /// Writes a backup of the node in `data_directory` to the new file, completely or not at all. Returns whether it is
+    /// encrypted.
+    pub fn finish(self, data_directory: &Path, encryption: Encryption) -> Result<bool, BackupError> {
+        let (file, is_encrypted) = complete_backup(data_directory, self.file, encryption)?;
+        persist_file(file, self.path.parent().unwrap_or(&self.path), &self.path)?;
+        Ok(is_encrypted)
     }
 }
 
