@@ -33,7 +33,11 @@ pub struct Restoration {
 /// An encrypted backup needs `phrase`, unless the directory has its key.
 ///
 /// The ledger comes last. Without it the directory is one that has lost its ledger, and a repeat completes it.
-pub fn restore_backup(path: &Path, data_directory: &Path, phrase: Option<RecoveryPhrase>) -> Result<Restoration, BackupError> {
+pub fn restore_backup(
+    path: &Path,
+    data_directory: &Path,
+    phrase: Option<RecoveryPhrase>,
+) -> Result<Restoration, BackupError> {
     let backup = File::open(path).map_err(attach_path(path))?;
     create_private_directory(data_directory)?;
     let _lock = store::lock_directory(data_directory)?;
@@ -45,7 +49,8 @@ pub fn restore_backup(path: &Path, data_directory: &Path, phrase: Option<Recover
     }
     remove_temporary_files(data_directory);
     let mut ledger = NamedTempFile::new_in(data_directory).map_err(attach_path(data_directory))?;
-    let mut phrases = RecoveryPhrase::list_phrases(&fs::read_to_string(data_directory.join(IDENTITY_FILE_NAME)).unwrap_or_default());
+    let mut phrases =
+        RecoveryPhrase::list_phrases(&fs::read_to_string(data_directory.join(IDENTITY_FILE_NAME)).unwrap_or_default());
     phrases.extend(phrase);
     io::copy(&mut open_backup(&backup, &phrases)?, &mut ledger).map_err(|error| match error.kind() {
         io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => BackupError::Damaged(error.to_string()),

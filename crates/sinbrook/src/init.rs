@@ -69,7 +69,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let api_address = choose_address(arguments.api_address, Ipv4Addr::LOCALHOST.into(), arguments.listen_address)?;
     let mut config = Config::new(&arguments.name, &arguments.currency, api_address);
     (config.registration_number, config.postal_address) = (arguments.registration_number, arguments.postal_address);
-    let resolve_directory = |path: PathBuf| path.canonicalize().with_context(|| format!("--backup-directory {}", path.display()));
+    let resolve_directory =
+        |path: PathBuf| path.canonicalize().with_context(|| format!("--backup-directory {}", path.display()));
     config.backup_directory = arguments.backup_directory.map(resolve_directory).transpose()?;
     if !arguments.no_listen {
         let listen_address = choose_address(arguments.listen_address, Ipv4Addr::UNSPECIFIED.into(), Some(api_address))?;

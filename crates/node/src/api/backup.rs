@@ -25,7 +25,8 @@ async fn download_backup(State(state): State<AppState>) -> Result<impl IntoRespo
     state.engine.flush().await;
     let contacts = state.contacts.clone();
     let create_file = move || {
-        let backup = create_temporary_backup(&state.data_directory, &state.data_directory, Encryption::OncePhraseIsKnown);
+        let backup =
+            create_temporary_backup(&state.data_directory, &state.data_directory, Encryption::OncePhraseIsKnown);
         // This unlinks the file, so nothing is left behind when the download ends.
         backup.map(|backup| backup.into_file()).map_err(ApiError::internal)
     };

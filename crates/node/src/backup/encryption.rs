@@ -23,7 +23,10 @@ pub(super) fn encrypt_file(mut input: &File, output: &File, phrase: &RecoveryPhr
 }
 
 /// Returns a reader of the plain content of the backup in `file`. It tries each of `phrases` on an encrypted one.
-pub(crate) fn open_backup<'a>(mut file: &'a File, phrases: &[RecoveryPhrase]) -> Result<Box<dyn Read + 'a>, BackupError> {
+pub(crate) fn open_backup<'a>(
+    mut file: &'a File,
+    phrases: &[RecoveryPhrase],
+) -> Result<Box<dyn Read + 'a>, BackupError> {
     let describe_damage = |error: &dyn std::fmt::Display| BackupError::Damaged(error.to_string());
     let mut input = BufReader::new(file);
     if !input.fill_buf().is_ok_and(|start| start.starts_with(MAGIC)) {

@@ -17,10 +17,10 @@ use tempfile::{NamedTempFile, TempDir};
 pub(crate) use self::encryption::open_backup;
 pub use self::schedule::BackupStatus;
 pub(crate) use self::schedule::follow_backup_schedule;
-use crate::contacts::Contacts;
-use crate::phrase::RecoveryPhrase;
 use crate::config::{CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME};
+use crate::contacts::Contacts;
 use crate::files::{FileError, PARTIAL_PREFIX, attach_path, read_text_file};
+use crate::phrase::RecoveryPhrase;
 use crate::store::{self, LEDGER_FILE_NAME, StoreError};
 use crate::transfer_archive::{TRANSFERS_FILE_NAME, TransferStoreError, back_up_transfers};
 

@@ -1,8 +1,8 @@
 //! Writes a backup into `backup_directory` each day, and deletes the old ones.
 
-use std::{fs, io};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use std::{fs, io};
 
 use jiff::Timestamp;
 use jiff::civil::DateTime;
@@ -36,7 +36,8 @@ pub(crate) async fn follow_backup_schedule(state: AppState, directory: PathBuf) 
     loop {
         // The backups of a node that has lost data must not push out those that have it.
         let is_restored = state.engine.look_up(Node::is_restored).await;
-        let (data_directory, directory, key) = (state.data_directory.clone(), directory.clone(), state.identity.get_public_key());
+        let (data_directory, directory, key) =
+            (state.data_directory.clone(), directory.clone(), state.identity.get_public_key());
         let update = move || {
             let result = if is_restored { Ok(()) } else { write_due_backup(&data_directory, &directory, key) };
             let written_at = list_backups(&directory, key).ok().and_then(|backups| Some(backups.last()?.0));
@@ -62,7 +63,8 @@ fn list_backups(directory: &Path, first_key: PublicKey) -> Result<Vec<(Timestamp
         let time = DateTime::strptime(TIME_FORMAT, name.strip_prefix(&format_prefix(first_key))?).ok()?;
         Some((Offset::UTC.to_timestamp(time).ok().filter(|time| *time <= Timestamp::now())?, entry.path()))
     };
-    let mut backups = Vec::from_iter(fs::read_dir(directory).map_err(attach_path(directory))?.flatten().filter_map(parse_entry));
+    let mut backups =
+        Vec::from_iter(fs::read_dir(directory).map_err(attach_path(directory))?.flatten().filter_map(parse_entry));
     backups.sort();
     Ok(backups)
 }
@@ -70,7 +72,10 @@ fn list_backups(directory: &Path, first_key: PublicKey) -> Result<Vec<(Timestamp
 fn write_due_backup(data_directory: &Path, directory: &Path, first_key: PublicKey) -> Result<(), BackupError> {
     let (mut backups, now) = (list_backups(directory, first_key)?, Timestamp::now());
     // An office computer that starts a little earlier than yesterday need not wait.
-    if backups.last().is_some_and(|(time, _)| now.duration_since(*time).unsigned_abs() < BACKUP_INTERVAL - 6 * CHECK_INTERVAL) {
+    if backups
+        .last()
+        .is_some_and(|(time, _)| now.duration_since(*time).unsigned_abs() < BACKUP_INTERVAL - 6 * CHECK_INTERVAL)
+    {
         return Ok(());
     }
     let path = directory.join(format!("{}{}", format_prefix(first_key), now.strftime(TIME_FORMAT)));

@@ -29,7 +29,10 @@ pub(super) fn read_copy(data_directory: &Path) -> Option<Locator> {
 
 /// Replaces the copy in `data_directory` if `record` is another locator, and the node needs one.
 pub(super) fn update_copy(data_directory: &Path, record: &Record, is_dialable: bool) {
-    let Some(Ok(locator)) = record.value.as_deref().filter(|_| record.key == LOCATOR_KEY).map(wire::decode::<Locator>) else { return };
+    let Some(Ok(locator)) = record.value.as_deref().filter(|_| record.key == LOCATOR_KEY).map(wire::decode::<Locator>)
+    else {
+        return;
+    };
     let has_keys = locator.settings.iter().any(|record| record.key.contains(PEER_KEY_SECTION));
     let copy = read_copy(data_directory);
     if (has_keys || !is_dialable || copy.is_some()) && copy.as_ref() != Some(&locator) {

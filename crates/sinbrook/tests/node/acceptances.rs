@@ -191,6 +191,7 @@ fn invitation_after_a_lost_disk_keeps_a_longer_delay() {
     wait_for_agreement(&mill, &bakery, trustline);
     bakery.stop(Signal::KILL);
     crate::recovery::take_ledger(&bakery);
+    fs::remove_file(bakery.data_directory.join("holders.json")).unwrap();
     bakery.start();
     send_acceptance(&bakery, &create_invitation(&mill, &["--delay-hours", "1"])).unwrap();
     wait_for_agreement(&mill, &bakery, trustline);

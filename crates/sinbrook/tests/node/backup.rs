@@ -10,7 +10,8 @@ use sinbrook_node::client::Client;
 use sinbrook_node::config::IDENTITY_FILE_NAME;
 use tempfile::tempdir;
 
-use crate::support::{TestNode, get_error, launch_pair, wait_for_agreement};
+use crate::recovery::store_record;
+use crate::support::{TestNode, get_error, launch_pair, wait_for_agreement, wait_until};
 
 fn get_text(path: &Path) -> &str {
     path.to_str().unwrap()
@@ -54,6 +55,7 @@ fn key_alone_recovers_the_trustline() {
     let ([mut node, mut peer], trustline) = launch_pair();
     node.post_invoice(trustline, "1", "10.00").unwrap();
     let entries = wait_for_agreement(&node, &peer, trustline);
+    store_record(&node);
     let key_path = node.data_directory.join(IDENTITY_FILE_NAME);
     let key = fs::read(&key_path).unwrap();
     lose_disk(&mut node);
@@ -74,11 +76,12 @@ fn key_alone_recovers_the_trustline() {
     assert_eq!(get_error(node.list_entries(trustline)), (503, "catching_up".into()));
     peer.start();
     assert_eq!(wait_for_agreement(&node, &peer, trustline), entries);
+    assert!(node.get_status().clearing);
 }
 
 #[test]
 fn backup_and_restore_replace_nothing() {
-    let (mut node, other_firm) = (TestNode::launch("Mill"), TestNode::create("Bakery"));
+    let (mut node, mut other_firm) = (TestNode::launch("Mill"), TestNode::create("Bakery"));
     let directory = tempdir().unwrap();
     let path = directory.path().join("backup");
     node.run_json(&["backup", get_text(&path)]);
@@ -88,6 +91,8 @@ fn backup_and_restore_replace_nothing() {
     assert!(node.run_failing(&restore).contains("already running"));
     node.stop(Signal::TERM);
     assert!(node.run_failing(&restore).contains("never replaces a ledger"));
+    assert!(other_firm.run_failing(&restore).contains("needs the recovery phrase"));
+    other_firm.phrase = node.phrase.clone();
     assert!(other_firm.run_failing(&restore).contains("key of another firm"));
 
     fs::remove_dir_all(&node.data_directory).unwrap();
@@ -114,9 +119,40 @@ fn downloaded_backup_does_not_revive_an_invitation() {
         bakery.run_json(&["accept", &invitation, "--yes"])["trustline_id"].as_str().unwrap().parse().unwrap();
     let entries = wait_for_agreement(&mill, &bakery, trustline);
 
+    store_record(&mill);
     lose_disk(&mut mill);
     mill.run_json(&["restore", get_text(&path)]);
     mill.start();
-    assert!(cafe.run_failing(&["accept", &invitation, "--yes"]).contains("revoked"));
     assert_eq!(wait_for_agreement(&mill, &bakery, trustline), entries);
+    assert!(cafe.run_failing(&["accept", &invitation, "--yes"]).contains("already used"));
+}
+
+#[test]
+fn daily_backups_are_encrypted_and_restore_elsewhere_with_new_tokens() {
+    let directory = tempdir().unwrap();
+    let mut node = TestNode::create_with_options("Mill", &["--backup-directory", get_text(directory.path())]);
+    let prefix = format!("sinbrook-{}-", &node.public_key.to_string()[..8]);
+    let old_names = (10..30).map(|day| format!("{prefix}2020-01-{day}T080000Z.backup"));
+    old_names.chain(["notes.txt".into()]).for_each(|name| fs::write(directory.path().join(name), "").unwrap());
+    for _ in 0..2 {
+        node.start();
+        wait_until("the schedule has run", || node.run_json(&["recovery"])["daily_backup"].is_object());
+        node.stop(Signal::TERM);
+    }
+    let paths =
+        std::collections::BTreeSet::from_iter(fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path()));
+    assert!(paths.len() == 15 && paths.iter().nth(1).unwrap().ends_with(format!("{prefix}2020-01-17T080000Z.backup")));
+    let text = String::from_utf8_lossy(&fs::read(paths.last().unwrap()).unwrap()).into_owned();
+    let (key, token) =
+        (fs::read_to_string(node.data_directory.join(IDENTITY_FILE_NAME)).unwrap(), node.config.api_token.clone());
+    assert!([key.trim(), &token, "Mill"].iter().all(|secret| !text.contains(secret)));
+
+    fs::remove_dir_all(&node.data_directory).unwrap();
+    let (restore, phrase) = (["restore", get_text(paths.last().unwrap())], std::mem::take(&mut node.phrase));
+    assert!(node.run_failing(&restore).contains("SINBROOK_RECOVERY_PHRASE"));
+    node.phrase = phrase;
+    node.run_json(&restore);
+    node.start();
+    assert_eq!(get_error(Client::new(&node.config.get_api_url(), &token).get::<Value>("/v1/key", &[])).0, 401);
+    assert_eq!(node.run_json(&["recovery-phrase"])["recovery_phrase"], node.phrase);
 }

@@ -78,6 +78,7 @@ fn new_invitation_recovers_the_log_of_a_firm_that_nobody_can_dial() {
     let entries = wait_for_agreement(&mill, &bakery, trustline);
     bakery.stop(Signal::KILL);
     crate::recovery::take_ledger(&bakery);
+    fs::remove_file(bakery.data_directory.join("holders.json")).unwrap();
 
     bakery.start();
     bakery.run_json(&["accept", &create_invitation(&mill, &[]), "--yes"]);

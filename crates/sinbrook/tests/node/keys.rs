@@ -7,6 +7,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use sinbrook_books::report::statement::verify_statement;
 use sinbrook_node::config::IDENTITY_FILE_NAME;
+use sinbrook_node::phrase::RecoveryPhrase;
 use sinbrook_node::signed_total::TotalSum;
 use sinbrook_node::transport::DisconnectionCause;
 use sinbrook_protocol::{Amount, TrustlineId};
@@ -21,6 +22,7 @@ pub fn copy_node(node: &TestNode, name: &str) -> TestNode {
     let path = copy.data_directory.with_file_name("backup");
     node.run_json(&["backup", path.to_str().unwrap()]);
     fs::remove_file(copy.data_directory.join(IDENTITY_FILE_NAME)).unwrap();
+    copy.phrase = RecoveryPhrase::load(&node.data_directory).unwrap().to_string();
     copy.run_json(&["restore", path.to_str().unwrap()]);
     copy.reload_files();
     copy
@@ -58,6 +60,7 @@ fn exchange_invoices(nodes: [&TestNode; 2], trustline: TrustlineId, number: &str
 }
 
 pub fn restart_without_ledger(node: &mut TestNode) {
+    crate::recovery::store_record(node);
     node.stop(Signal::KILL);
     let paths = fs::read_dir(&node.data_directory).unwrap().map(|entry| entry.unwrap().path());
     paths
@@ -210,25 +213,22 @@ fn replaced_keys_work_through_relays_and_in_new_invitations_and_signed_totals() 
 }
 
 #[test]
-#[should_panic(expected = "bug 610")]
 fn restored_node_refuses_a_key_that_was_blocked_after_its_backup() {
-    let ([original, thief], trustline) = launch_pair();
-    let mut restored = copy_node(&original, &original.config.name);
-    original.run_json(&["block", &trustline.to_string()]);
-    original.config.save(&restored.data_directory).unwrap();
-    drop(original);
-    restored.reload_files();
-    restored.start();
-    wait_for_agreement(&restored, &thief, trustline);
-    thief.post_invoice(trustline, "false", "900.00").unwrap();
-    wait_for_agreement(&restored, &thief, trustline);
-    assert_eq!(
-        restored.get_trustline(trustline).unwrap().balance,
-        Amount::ZERO,
-        "bug 610: the blocked key saved an invoice"
-    );
+    for ([original, thief, _holder], trustline) in crate::rollbacks::launch_both_sides() {
+        let mut restored = copy_node(&original, &original.config.name);
+        original.run_json(&["block", &trustline.to_string()]);
+        original.config.save(&restored.data_directory).unwrap();
+        drop(original);
+        thief.post_invoice(trustline, "false", "900.00").unwrap();
+        restored.reload_files();
+        restored.start();
+        crate::rollbacks::wait_until_recovered(&restored);
+        wait_for_cause(&thief, trustline, DisconnectionCause::KeyRefused);
+        assert_eq!(restored.get_trustline(trustline).unwrap().balance, Amount::ZERO);
+    }
 }
 
+/// With its phrase, a firm has its keys. Without, nothing tells it from a node that its partner runs.
 #[test]
 #[should_panic(expected = "bug 611")]
 fn firm_with_a_lost_key_refuses_entries_that_its_partner_has_forged() {

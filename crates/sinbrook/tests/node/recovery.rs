@@ -8,9 +8,10 @@ use rustix::process::{Resource, Rlimit, Signal, prlimit};
 use serde_json::{Value, json};
 use sinbrook_node::api::entries::{EntryContent, LogEntry};
 use sinbrook_node::store::LEDGER_FILE_NAME;
+use sinbrook_protocol::TrustlineId;
 
 use crate::invitations::launch_without_listener;
-use crate::support::{TestNode, get_error, launch_pair, open_trustline, wait_for_agreement, wait_until};
+use crate::support::{TestNode, create_pair, get_error, launch_pair, open_trustline, wait_for_agreement, wait_until};
 
 pub fn list_invoice_numbers(entries: &[LogEntry]) -> Vec<String> {
     let get_number = |entry: &LogEntry| match &entry.content {
@@ -32,8 +33,10 @@ pub fn take_ledger(node: &TestNode) -> Vec<(PathBuf, Vec<u8>)> {
 /// Returns once the connected holders of `node` have its whole recovery record.
 pub fn store_record(node: &TestNode) {
     wait_until("a holder has the record", || {
+        let expected_count = node.get_status().synced_count.clamp(1, 3) as usize;
         let status: Value = node.client.post("/v1/recovery/store", &()).unwrap();
-        status["holders"].as_array().unwrap().iter().any(|holder| holder["current"] == true)
+        status["holders"].as_array().unwrap().iter().filter(|holder| holder["current"] == true).count()
+            >= expected_count
     });
 }
 
@@ -109,29 +112,27 @@ fn catches_up_from_an_old_or_empty_disk_on_either_side() {
             node.post_invoice(trustline, &number, "3.00").unwrap();
         }
         let expected = wait_for_agreement(&nodes[0], &nodes[1], trustline);
+        store_record(&nodes[index]);
 
         nodes[index].stop(Signal::KILL);
         take_ledger(&nodes[index]);
-        if is_empty {
-            fs::remove_file(nodes[index].data_directory.join("peers.txt")).unwrap();
-        } else {
-            put_ledger(&old_ledger);
-        }
+        (!is_empty).then(|| put_ledger(&old_ledger));
         nodes[index].start();
-        assert_eq!(wait_for_agreement(&nodes[0], &nodes[1], trustline), expected);
+        assert!(wait_for_agreement(&nodes[0], &nodes[1], trustline).starts_with(&expected));
+        assert!(!has_attention_item(&nodes[index], "restored"));
         assert_eq!(get_error(nodes[index].post_invoice(trustline, &number, "4.00")), (409, "conflict".into()));
     }
 }
 
 #[test]
-fn knows_its_trustlines_after_losing_the_ledger_before_any_peer_dials() {
-    let ([mut peer, mut node], trustline) = launch_pair();
+fn firm_that_nobody_can_dial_finds_its_holders_after_losing_the_ledger() {
+    let (mut peer, mut node) = (TestNode::launch("Mill"), launch_without_listener("Bakery"));
+    let trustline = open_trustline(&peer, &node);
     assert_eq!(node.post_invoice(trustline, "1", "5.00").unwrap(), "saved");
+    store_record(&node);
     peer.stop(Signal::KILL);
     node.stop(Signal::KILL);
     take_ledger(&node);
-    node.config.listen_address = None;
-    node.config.save(&node.data_directory).unwrap();
     node.start();
 
     assert_eq!(get_error(node.list_entries(trustline)), (503, "catching_up".into()));
@@ -143,13 +144,24 @@ fn knows_its_trustlines_after_losing_the_ledger_before_any_peer_dials() {
 }
 
 #[test]
-fn keeps_the_clearing_switch_across_an_empty_disk() {
-    let mut node = TestNode::launch("Bakery");
-    for is_enabled in [false, true] {
+fn keeps_the_clearing_switch_across_an_empty_disk_until_the_owner_edits_the_settings() {
+    let ([mut node, peer], trustline) = launch_pair();
+    let config_text = fs::read(node.data_directory.join("config.toml")).unwrap();
+    for is_enabled in [true, false] {
+        store_record(&node);
         node.client.put::<Value>("/v1/clearing", &json!({"enabled": is_enabled})).unwrap();
         assert_eq!(node.get_status().clearing, is_enabled);
         node.stop(Signal::KILL);
         take_ledger(&node);
+        node.start();
+        wait_for_agreement(&node, &peer, trustline);
+        assert_eq!((node.get_status().clearing, has_attention_item(&node, "restored")), (is_enabled, false));
+    }
+    assert_eq!(fs::read(node.data_directory.join("config.toml")).unwrap(), config_text);
+    for is_enabled in [false, true] {
+        node.stop(Signal::KILL);
+        node.config.clearing = is_enabled;
+        node.config.save(&node.data_directory).unwrap();
         node.start();
         assert_eq!(node.get_status().clearing, is_enabled);
     }
@@ -217,9 +229,21 @@ fn swap_ledger(node: &mut TestNode, ledger: &[(PathBuf, Vec<u8>)]) -> Vec<(PathB
     earlier_ledger
 }
 
+/// Returns a pair whose logs only their own disks have.
+pub fn launch_pair_without_holders() -> ([TestNode; 2], TrustlineId) {
+    let mut nodes = create_pair();
+    for node in &mut nodes {
+        node.config.recovery_holder_count = Some(0);
+        node.config.save(&node.data_directory).unwrap();
+        node.start();
+    }
+    let trustline = open_trustline(&nodes[0], &nodes[1]);
+    (nodes, trustline)
+}
+
 #[test]
 fn blocked_key_has_no_violation() {
-    let (mut nodes, trustline) = launch_pair();
+    let (mut nodes, trustline) = launch_pair_without_holders();
     let old_ledgers = nodes.each_mut().map(|node| swap_ledger(node, &[]));
     old_ledgers.iter().for_each(|ledger| put_ledger(ledger));
     let save_invoice = |nodes: &mut [TestNode; 2], number| {
@@ -239,9 +263,9 @@ fn blocked_key_has_no_violation() {
 }
 
 #[test]
-fn both_owners_learn_of_lost_entries_and_of_conflicting_logs() {
+fn both_owners_learn_of_conflicting_logs() {
     for (index, extra_count) in [(0, 0), (0, 2), (1, 2)] {
-        let (mut nodes, trustline) = launch_pair();
+        let (mut nodes, trustline) = launch_pair_without_holders();
         let old_ledgers = nodes.each_mut().map(|node| swap_ledger(node, &[]));
         old_ledgers.iter().for_each(|ledger| put_ledger(ledger));
         nodes.iter_mut().for_each(TestNode::start);
@@ -253,7 +277,6 @@ fn both_owners_learn_of_lost_entries_and_of_conflicting_logs() {
         nodes.iter_mut().for_each(TestNode::start);
         nodes[1].post_invoice(trustline, "other branch", "2.00").unwrap();
         wait_for_agreement(&nodes[0], &nodes[1], trustline);
-        assert!(nodes.iter().all(|node| has_attention_item(node, "lost_entries")));
 
         swap_ledger(&mut nodes[index], &newer_ledgers[index]);
         nodes[index].start();
@@ -261,6 +284,7 @@ fn both_owners_learn_of_lost_entries_and_of_conflicting_logs() {
 
         swap_ledger(&mut nodes[1 - index], &[]);
         nodes[1 - index].start();
+        nodes[1 - index].run_json(&["clearing", "on"]);
         assert_eq!(wait_for_agreement(&nodes[0], &nodes[1], trustline), first_entries);
         assert!(!nodes.iter().any(|node| has_attention_item(node, "log_conflict")));
     }

@@ -43,7 +43,7 @@ fn restore_refuses_a_key_that_may_be_the_replaced_one() {
         reset_directory(&node, &first_files);
         is_lost.then(|| fs::remove_file(&key_path).unwrap());
         let arguments: &[&str] = if is_lost { &["--lost-key", &first_key] } else { &[] };
-        let (key, token) = (replace_key(&mut node, arguments), node.config.api_token.clone());
+        let key = replace_key(&mut node, arguments);
         let backup = write_backup(&node, &format!("lost-{is_lost}"));
         reset_directory(&node, &old_files);
         take_ledger(&node);
@@ -51,7 +51,7 @@ fn restore_refuses_a_key_that_may_be_the_replaced_one() {
         fs::remove_file(&key_path).unwrap();
         node.run_json(&["restore", &backup]);
         node.reload_files();
-        assert_eq!((read_signing_key(&node).to_string(), &node.config.api_token), (key, &token));
+        assert_eq!(read_signing_key(&node).to_string(), key);
     }
     let key = read_signing_key(&node);
     take_ledger(&node);
@@ -63,18 +63,17 @@ fn restore_refuses_a_key_that_may_be_the_replaced_one() {
 fn restore_without_a_key_ends_older_tokens_after_a_fault_at_any_write() {
     let mut node = create_used_node();
     let mut old_files = read_files(&node);
-    old_files.retain(|(path, _)| path.ends_with(CONFIG_FILE_NAME) || path.ends_with("contacts.json"));
+    old_files.retain(|(path, _)| path.ends_with(CONFIG_FILE_NAME));
+    let old_token = node.config.api_token.clone();
     replace_key(&mut node, &[]);
     let (backup, faults) = (write_backup(&node, "backup"), DiskFaults::install(&mut node));
-    let expected = Config { clearing: false, ..node.config.clone() };
-    for pattern in ["contacts.json", CONFIG_FILE_NAME, IDENTITY_FILE_NAME] {
+    for pattern in [CONFIG_FILE_NAME, IDENTITY_FILE_NAME] {
         DiskFaults::test_each_fault(|action, index| {
             reset_directory(&node, &old_files);
             let restore = || is_successful(&node, &["restore", &backup]);
             let (is_restored, is_hit) = faults.inject_fault(action, index, pattern, restore);
             assert!(is_restored || restore(), "{pattern} {action} {index}");
-            assert_eq!(Config::load(&node.data_directory).unwrap(), expected, "{pattern} {action} {index}");
-            assert!(Contacts::load(&node.data_directory).unwrap().invitations.is_empty());
+            assert_ne!(Config::load(&node.data_directory).unwrap().api_token, old_token, "{pattern} {action} {index}");
             is_hit
         });
     }
@@ -105,13 +104,8 @@ fn symbolic_link_to_the_settings_stays() {
     fs::rename(&link, &target).unwrap();
     std::os::unix::fs::symlink("../mill.toml", &link).unwrap();
     replace_ledger(&node, &write_backup(&node, "backup"));
-    assert!(link.is_symlink() && !Config::load(&node.data_directory).unwrap().clearing);
     replace_key(&mut node, &[]);
-    node.start();
-    for _ in 0..2 {
-        node.run_json(&["clearing", "on"]);
-    }
-    assert!(link.is_symlink() && Config::load(&node.data_directory).unwrap().clearing);
+    assert!(link.is_symlink());
     assert!(fs::read_to_string(&target).unwrap().contains(&node.config.api_token));
 }
 

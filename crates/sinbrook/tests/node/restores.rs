@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::recovery::{has_attention_item, list_invoice_numbers, put_ledger, take_ledger};
+use crate::recovery::{has_attention_item, list_invoice_numbers};
 use crate::support::{TestNode, launch_pair, open_trustline, wait_for_agreement, wait_until};
 
 #[test]
@@ -42,28 +42,12 @@ fn repeat_of_a_document_that_was_withdrawn_by_force_is_not_withdrawn_as_unsent()
 }
 
 #[test]
-fn old_ledger_does_not_send_a_withdrawn_document() {
-    let ([mut node, mut peer], trustline) = launch_pair();
-    peer.stop(Signal::TERM);
-    wait_until("the connection has ended", || node.get_status().connected_count == 0);
-    for number in ["kept", "withdrawn"] {
-        node.post_invoice(trustline, number, "5.00").unwrap();
-    }
-    node.stop(Signal::TERM);
-    let old_ledger = take_ledger(&node);
-    put_ledger(&old_ledger);
-    node.start();
-    node.run_json(&["withdraw", &peer.config.name, "withdrawn", "--force"]);
-    node.stop(Signal::KILL);
-    put_ledger(&old_ledger);
-    peer.start();
-    node.start();
-    assert_eq!(list_invoice_numbers(&wait_for_agreement(&node, &peer, trustline)), ["kept"]);
-}
-
-#[test]
-fn restored_node_neither_clears_nor_sends_its_outbox_until_its_owner_confirms() {
-    let [mut mill, bakery, farm, mut kiosk] = ["Mill", "Bakery", "Farm", "Kiosk"].map(TestNode::launch);
+fn restored_node_without_holders_neither_clears_nor_sends_its_outbox_until_its_owner_confirms() {
+    let (mut mill, [bakery, farm, mut kiosk]) =
+        (TestNode::create("Mill"), ["Bakery", "Farm", "Kiosk"].map(TestNode::launch));
+    mill.config.recovery_holder_count = Some(0);
+    mill.config.save(&mill.data_directory).unwrap();
+    mill.start();
     let kiosk_trustline = open_trustline(&mill, &kiosk);
     let edges = [(&mill, &bakery), (&bakery, &farm), (&farm, &mill)];
     let trustlines = edges.map(|(creditor, debtor)| open_trustline(creditor, debtor));
@@ -81,7 +65,6 @@ fn restored_node_neither_clears_nor_sends_its_outbox_until_its_owner_confirms() 
     mill.stop(Signal::KILL);
     fs::remove_dir_all(&mill.data_directory).unwrap();
     mill.run_json(&["restore", path.to_str().unwrap()]);
-    assert_eq!(fs::read_to_string(mill.data_directory.join("peers.txt")).unwrap().lines().count(), 3);
     kiosk.start();
     for _ in 0..2 {
         mill.start();

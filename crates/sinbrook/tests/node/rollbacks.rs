@@ -1,252 +1,239 @@
-//! The whole data directory returns to an earlier state, as with a snapshot of a virtual machine.
+//! The whole data directory is lost or returns to an earlier state, and the recovery record brings the decisions back.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use sinbrook_node::config::CONFIG_FILE_NAME;
-use sinbrook_node::contacts::Contacts;
 use sinbrook_protocol::TrustlineId;
 
-use crate::data_directory::{read_files, reset_directory, write_backup};
-use crate::invitations::create_invitation;
-use crate::recovery::{has_attention_item, list_invoice_numbers, put_ledger, take_ledger};
-use crate::support::{TestNode, create_pair, launch_pair, wait_for_agreement, wait_until};
+use crate::data_directory::{read_files, reset_directory};
+use crate::invitations::{check_trustline, create_invitation, launch_without_listener};
+use crate::keys::replace_running_key;
+use crate::recovery::{
+    has_attention_item, launch_pair_without_holders, list_invoice_numbers, store_record, take_ledger,
+};
+use crate::relays::{join_relay, launch_relay};
+use crate::support::{
+    TestNode, allocate_loopback_address, launch_pair, open_trustline, wait_for_agreement, wait_until,
+};
 
-/// Runs the command with `arguments`, and restarts `node` with the files that it had before.
-fn roll_back_command(node: &mut TestNode, arguments: &[&str]) {
-    let list_paths = |node: &TestNode| fs::read_dir(&node.data_directory).unwrap().map(|file| file.unwrap().path());
-    node.stop(Signal::TERM);
-    let snapshot: Vec<_> = list_paths(node).map(|path| (fs::read(&path).unwrap(), path)).collect();
-    node.start();
-    node.run_json(arguments);
-    node.stop(Signal::TERM);
-    list_paths(node).for_each(|path| fs::remove_file(path).unwrap());
-    snapshot.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
-    node.start();
-}
-
-/// Returns whether the trustline still has `field` after a rollback of `command`, or the node asks for a confirmation.
-fn is_kept_or_questioned(command: &str, field: &str) -> bool {
-    let ([mut node, _peer], trustline) = launch_pair();
-    roll_back_command(&mut node, &[command, &trustline.to_string()]);
-    has_field_or_question(&node, trustline, field)
-}
-
-fn has_field_or_question(node: &TestNode, trustline: TrustlineId, field: &str) -> bool {
-    let view: Value = node.client.get(&format!("/v1/trustlines/{trustline}"), &[]).unwrap();
-    !view.get(field).unwrap().is_null() || has_attention_item(node, "restored")
-}
-
-#[test]
-#[should_panic(expected = "bug 805")]
-fn rollback_does_not_silently_undo_a_block() {
-    assert!(is_kept_or_questioned("block", "block"), "bug 805: the block is gone");
-}
-
-#[test]
-#[should_panic(expected = "bug 805")]
-fn rollback_does_not_silently_undo_a_write_off() {
-    assert!(is_kept_or_questioned("write-off", "write_off"), "bug 805: the write-off is gone");
-}
-
-#[test]
-#[should_panic(expected = "bug 805")]
-fn rollback_does_not_send_a_withdrawn_document() {
-    let ([mut node, mut peer], trustline) = launch_pair();
-    peer.stop(Signal::TERM);
-    wait_until("the connection has ended", || node.get_status().connected_count == 0);
-    node.post_invoice(trustline, "withdrawn", "5.00").unwrap();
-    roll_back_command(&mut node, &["withdraw", &peer.config.name, "withdrawn", "--force"]);
-    peer.start();
-    let entries = wait_for_agreement(&node, &peer, trustline);
-    assert!(list_invoice_numbers(&entries).is_empty(), "bug 805: the withdrawn invoice is saved");
-}
-
-/// Returns a running node on each side of a trustline in turn, with its peer.
-fn launch_both_sides() -> impl Iterator<Item = ([TestNode; 2], TrustlineId)> {
+/// Returns a node, its peer and a further holder of its record, with the node on each side of the trustline in turn.
+pub fn launch_both_sides() -> impl Iterator<Item = ([TestNode; 3], TrustlineId)> {
     (0..2).map(|index| {
         let (mut nodes, trustline) = launch_pair();
         nodes.rotate_left(index);
-        (nodes, trustline)
+        let ([node, peer], holder) = (nodes, TestNode::launch("Farm"));
+        open_trustline(&node, &holder);
+        store_record(&node);
+        ([node, peer, holder], trustline)
     })
 }
 
+fn get_recovery(node: &TestNode) -> Value {
+    node.client.get("/v1/recovery", &[]).unwrap()
+}
+
+/// Waits until `node` has taken a record from its holders, and has resumed by itself.
+pub fn wait_until_recovered(node: &TestNode) {
+    wait_until("the node has recovered", || {
+        let recovery = get_recovery(node);
+        recovery["state"] == "running" && recovery["recovered_until"].is_string()
+    });
+    assert!(!has_attention_item(node, "restored"));
+}
+
 pub fn wait_for_question(node: &TestNode) {
-    wait_until("the node has restarted with clearing off", || {
-        node.client.get::<Value>("/v1/clearing", &[]).is_ok_and(|clearing| clearing["enabled"] == false)
-    });
-    assert!(has_attention_item(node, "restored"));
+    wait_until("the node waits for its owner", || get_recovery(node)["state"] == "waiting_for_owner");
+    assert!(has_attention_item(node, "restored") && !node.get_status().clearing);
+}
+
+fn get_view(node: &TestNode, trustline: TrustlineId) -> Value {
+    json!(node.get_trustline(trustline).unwrap())
+}
+
+/// Runs `sinbrook recover` in the emptied directory of the stopped `node`, and starts it.
+fn recover_from_phrase(node: &mut TestNode, address: &str, options: &[&str]) {
+    fs::remove_dir_all(&node.data_directory).unwrap();
+    let output = node.build_command(&["recover", "--partner", address]).args(options).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    node.reload_files();
+    node.start();
+    wait_until_recovered(node);
 }
 
 #[test]
-fn rollback_needs_a_confirmation_once_a_log_has_grown() {
-    for ([mut node, mut peer], trustline) in launch_both_sides() {
+fn rollback_undoes_no_decision_although_no_log_has_grown() {
+    for ([mut node, mut peer, _holder], trustline) in launch_both_sides() {
+        let id = trustline.to_string();
         peer.stop(Signal::TERM);
-        wait_until("the connection has ended", || node.get_status().connected_count == 0);
-        node.post_invoice(trustline, "withdrawn", "5.00").unwrap();
-        node.run_json(&["invite"]);
-        node.stop(Signal::KILL);
-        let snapshot = read_files(&node);
-        node.start();
-        node.run_json(&["withdraw", &peer.config.name, "withdrawn", "--force"]);
-        peer.start();
-        wait_for_agreement(&node, &peer, trustline);
-        peer.post_invoice(trustline, "later", "1.00").unwrap();
-        wait_for_agreement(&node, &peer, trustline);
-        node.stop(Signal::KILL);
-        reset_directory(&node, &snapshot);
-        node.start();
-        wait_for_question(&node);
-        assert!(Contacts::load(&node.data_directory).unwrap().invitations.is_empty());
-        node.run_json(&["clearing", "on"]);
-        assert_eq!(list_invoice_numbers(&wait_for_agreement(&node, &peer, trustline)), ["later"]);
-        node.stop(Signal::KILL);
-        node.start();
-        wait_for_agreement(&node, &peer, trustline);
-        assert!(!has_attention_item(&node, "restored"));
-    }
-}
-
-#[test]
-fn trustline_that_is_newer_than_the_snapshot_proves_the_rollback() {
-    for index in 0..2 {
-        let mut nodes = create_pair();
-        nodes.rotate_left(index);
-        let [mut node, mut peer] = nodes;
-        [&mut node, &mut peer].into_iter().for_each(TestNode::start);
-        let invitation = create_invitation(&node, &[]);
-        node.stop(Signal::TERM);
-        let snapshot = read_files(&node);
-        node.start();
-        peer.run_json(&["accept", &invitation, "--yes"]);
-        let trustline = TrustlineId::from_keys(node.public_key, peer.public_key);
-        let entries = wait_for_agreement(&node, &peer, trustline);
-        assert!(!has_attention_item(&node, "restored"));
-        node.stop(Signal::TERM);
-        reset_directory(&node, &snapshot);
-        node.start();
-        wait_for_question(&node);
-        assert!(Contacts::load(&node.data_directory).unwrap().invitations.is_empty());
-        assert!(wait_for_agreement(&node, &peer, trustline).starts_with(&entries));
-    }
-}
-
-#[test]
-fn old_ledger_moved_directory_and_power_loss_need_no_confirmation() {
-    for ([mut node, peer], trustline) in launch_both_sides() {
-        for case in ["old ledger", "no ledger", "moved directory", "power loss"] {
-            node.stop(Signal::KILL);
-            let (old_ledger, path) = (take_ledger(&node), node.data_directory.join("log-lengths"));
-            let old_lengths = fs::read(&path).unwrap();
-            put_ledger(&old_ledger);
-            node.start();
-            peer.post_invoice(trustline, case, "1.00").unwrap();
-            wait_for_agreement(&node, &peer, trustline);
-            node.stop(Signal::KILL);
-            match case {
-                "old ledger" => {
-                    take_ledger(&node);
-                    put_ledger(&old_ledger);
-                }
-                "no ledger" => drop(take_ledger(&node)),
-                "moved directory" => reset_directory(&node, &read_files(&node)),
-                _ => fs::write(&path, old_lengths).unwrap(),
-            }
-            node.start();
-            wait_for_agreement(&node, &peer, trustline);
-            assert!(!has_attention_item(&node, "restored"), "{case}");
+        wait_until("the connection has ended", || node.get_status().connected_count == 1);
+        for number in ["kept", "withdrawn"] {
+            node.post_invoice(trustline, number, "5.00").unwrap();
         }
+        let invitation = node.run_json(&["invite"]);
+        node.stop(Signal::KILL);
+        let snapshot = read_files(&node);
+        node.start();
+        store_record(&node);
+        let revoke = ["revoke", invitation["id"].as_str().unwrap()];
+        for command in [
+            &["withdraw", &id, "withdrawn", "--force"][..],
+            &["write-off", &id],
+            &["block", &id],
+            &revoke,
+            &["clearing", "off"],
+        ] {
+            node.run_json(command);
+        }
+        node.stop(Signal::KILL);
+        reset_directory(&node, &snapshot);
+        peer.start();
+        peer.post_invoice(trustline, "false", "900.00").unwrap();
+        node.start();
+        wait_until_recovered(&node);
+        let view = get_view(&node, trustline);
+        assert!(view["block"].is_object() && view["write_off"].is_object() && view["balance"] == "0.00", "{view}");
+        assert!(!node.get_status().clearing && node.run_json(&["invitations"])["items"] == json!([]));
+        node.run_json(&["unblock", &id]);
+        let numbers = BTreeSet::from_iter(list_invoice_numbers(&wait_for_agreement(&node, &peer, trustline)));
+        assert_eq!(Vec::from_iter(numbers), ["false", "kept"]);
     }
-}
-
-/// Pauses `original` while a copy of its directory saves an invoice and writes `trustline` off. Returns once the
-/// copy has stopped and the original has that invoice.
-fn resume_after_copy(original: &TestNode, peer: &TestNode, trustline: TrustlineId) {
-    let mut copy = TestNode::create(&original.config.name);
-    original.send_signal(Signal::STOP);
-    for (path, bytes) in read_files(original).iter().filter(|(path, _)| !path.ends_with(CONFIG_FILE_NAME)) {
-        fs::write(copy.data_directory.join(path.file_name().unwrap()), bytes).unwrap();
-    }
-    copy.config.advertised_address = original.config.advertised_address.clone();
-    copy.config.save(&copy.data_directory).unwrap();
-    copy.start();
-    copy.post_invoice(trustline, "copy", "1.00").unwrap();
-    wait_for_agreement(&copy, peer, trustline);
-    copy.run_json(&["write-off", &trustline.to_string()]);
-    copy.stop(Signal::KILL);
-    original.send_signal(Signal::CONT);
-    wait_for_invoice(original, trustline, "copy");
-}
-
-fn wait_for_invoice(node: &TestNode, trustline: TrustlineId, number: &str) {
-    wait_until("the node has the invoice", || {
-        node.list_entries(trustline).is_ok_and(|entries| list_invoice_numbers(&entries) == [number])
-    });
 }
 
 #[test]
-fn original_that_resumes_after_its_copy_needs_no_confirmation() {
-    for ([mut original, peer], trustline) in launch_both_sides() {
-        resume_after_copy(&original, &peer, trustline);
-        assert!(!has_attention_item(&original, "restored"));
-        original.stop(Signal::KILL);
-        original.start();
-        wait_for_agreement(&original, &peer, trustline);
-        assert!(!has_attention_item(&original, "restored"));
+fn rollback_of_a_node_without_holders_needs_one_confirmation_once_a_log_has_grown() {
+    let (mut nodes, trustline) = launch_pair_without_holders();
+    for number in ["sequencer", "follower"] {
+        let [node, peer] = &mut nodes;
+        let invitation = create_invitation(node, &[]);
+        node.stop(Signal::KILL);
+        let snapshot = read_files(node);
+        node.start();
+        peer.post_invoice(trustline, number, "1.00").unwrap();
+        let entries = wait_for_agreement(node, peer, trustline);
+        node.stop(Signal::KILL);
+        reset_directory(node, &snapshot);
+        node.start();
+        wait_for_question(node);
+        assert!(peer.run_failing(&["accept", &invitation, "--yes"]).contains("revoked"));
+        node.run_json(&["clearing", "on"]);
+        node.stop(Signal::KILL);
+        node.start();
+        assert!(wait_for_agreement(node, peer, trustline).starts_with(&entries));
+        assert!(!has_attention_item(node, "restored") && node.run_json(&["invitations"])["items"] == json!([]));
+        nodes.reverse();
     }
 }
 
 /// For the original, this is the same as the rollback of a snapshot with its memory.
 #[test]
-#[should_panic(expected = "bug 805")]
-fn rollback_does_not_silently_undo_a_write_off_in_a_resumed_process() {
-    let ([original, peer], trustline) = launch_pair();
-    resume_after_copy(&original, &peer, trustline);
-    assert!(has_field_or_question(&original, trustline, "write_off"), "bug 805: the write-off is gone");
+fn original_that_resumes_after_its_copy_takes_the_decisions_of_that_copy() {
+    for ([original, peer, _holder], trustline) in launch_both_sides() {
+        let mut copy = TestNode::create(&original.config.name);
+        original.send_signal(Signal::STOP);
+        for (path, bytes) in read_files(&original).iter().filter(|(path, _)| !path.ends_with(CONFIG_FILE_NAME)) {
+            fs::write(copy.data_directory.join(path.file_name().unwrap()), bytes).unwrap();
+        }
+        copy.config.advertised_address = original.config.advertised_address.clone();
+        copy.config.save(&copy.data_directory).unwrap();
+        copy.start();
+        wait_until("the copy has taken over", || copy.get_status().synced_count == 2);
+        copy.post_invoice(trustline, "copy", "1.00").unwrap();
+        copy.run_json(&["write-off", &trustline.to_string()]);
+        store_record(&copy);
+        copy.stop(Signal::KILL);
+        original.send_signal(Signal::CONT);
+        wait_until_recovered(&original);
+        assert!(get_view(&original, trustline)["write_off"].is_object());
+        assert_eq!(list_invoice_numbers(&wait_for_agreement(&original, &peer, trustline)), ["copy"]);
+    }
 }
 
 #[test]
-fn signature_from_before_a_confirmed_restore_proves_no_rollback() {
-    launch_both_sides().for_each(|(nodes, trustline)| show_withheld_entry(nodes, trustline));
+fn firm_that_loses_its_directory_under_load_comes_back_from_its_phrase_with_everything_saved() {
+    let (mut mill, mut partners) = (TestNode::launch("Mill"), ["A", "B", "C", "D", "E"].map(TestNode::launch));
+    let trustlines = partners.each_ref().map(|partner| open_trustline(&mill, partner));
+    (0..3).for_each(|index| _ = open_trustline(&partners[index], &partners[index + 1]));
+    partners[4].stop(Signal::TERM);
+    assert_eq!(mill.post_invoice(trustlines[4], "queued", "7.00").unwrap(), "queued");
+    mill.run_json(&["account", "A", "C-1"]);
+    let (is_lost, old_token) = (AtomicBool::new(false), mill.config.api_token.clone());
+    let saved = std::thread::scope(|scope| {
+        let posters = Vec::from_iter((0..8).map(|poster| {
+            let (issuer, trustline) = (if poster < 4 { &mill } else { &partners[poster % 4] }, trustlines[poster % 4]);
+            let post_invoice = move |number: &String| {
+                issuer.post_invoice(trustline, number, "1.00").is_ok_and(|state| state == "saved")
+            };
+            let numbers =
+                (0..).map(move |index| format!("{poster}-{index}")).take_while(|_| !is_lost.load(Ordering::Relaxed));
+            scope.spawn(move || (poster % 4, Vec::from_iter(numbers.filter(post_invoice))))
+        }));
+        wait_until("invoices flow", || mill.get_trustline(trustlines[3]).unwrap().entry_count > 100);
+        store_record(&mill);
+        wait_until("more invoices flow", || mill.get_trustline(trustlines[3]).unwrap().entry_count > 200);
+        mill.send_signal(Signal::KILL);
+        is_lost.store(true, Ordering::Relaxed);
+        Vec::from_iter(posters.into_iter().map(|poster| poster.join().unwrap()))
+    });
+    mill.wait_for_exit();
+
+    // The new computer has another address, and asks a partner that holds only the locator.
+    let address = format!("{}:{}", allocate_loopback_address(), mill.config.listen_address.unwrap().port());
+    recover_from_phrase(
+        &mut mill,
+        &partners[3].config.advertised_address.clone().unwrap(),
+        &["--listen-address", &address],
+    );
+    partners[4].start();
+    for (index, numbers) in saved.into_iter().chain([(4, vec!["queued".into()])]) {
+        let logged =
+            BTreeSet::from_iter(list_invoice_numbers(&wait_for_agreement(&mill, &partners[index], trustlines[index])));
+        assert_eq!(numbers.iter().find(|number| !logged.contains(*number)), None);
+    }
+    assert_eq!(get_view(&mill, trustlines[0])["account_code"], "C-1");
+    assert!(mill.get_status().clearing && mill.config.api_token != old_token);
 }
 
-/// The peer shows an entry that it withheld during the catch-up of the restored node. A real rollback follows.
-fn show_withheld_entry([mut node, mut peer]: [TestNode; 2], trustline: TrustlineId) {
-    let backup = write_backup(&node, "backup");
-    peer.stop(Signal::TERM);
-    let shorter_log = read_files(&peer);
-    peer.start();
-    node.post_invoice(trustline, "withheld", "1.00").unwrap();
-    wait_for_agreement(&node, &peer, trustline);
-    peer.stop(Signal::TERM);
-    node.stop(Signal::TERM);
-    let longer_log = read_files(&peer);
-    reset_directory(&peer, &shorter_log);
-    take_ledger(&node);
-    node.run_json(&["restore", &backup]);
-    node.start();
-    peer.start();
-    wait_for_agreement(&node, &peer, trustline);
-    node.run_json(&["clearing", "on"]);
-    peer.stop(Signal::TERM);
-    node.stop(Signal::TERM);
-    reset_directory(&peer, &longer_log);
-    node.start();
-    peer.start();
-    wait_for_invoice(&node, trustline, "withheld");
-    assert!(!has_attention_item(&node, "restored"), "the node asks again");
+#[test]
+fn phrase_recovers_replaced_keys_through_a_relay() {
+    let (relay, [mut mill, mut bakery]) = (launch_relay("Wholesaler"), ["Mill", "Bakery"].map(launch_without_listener));
+    join_relay(&bakery, &relay);
+    mill.run_json(&["accept", &create_invitation(&bakery, &["--accepted-limit", "500"]), "--yes"]);
+    let (trustline, first_phrase) = (check_trustline(&mill, &bakery), mill.phrase.clone());
+    bakery.run_json(&["approve-key", "Mill", &replace_running_key(&mut mill)]);
+    let key = replace_running_key(&mut bakery);
+    [&mill, &relay].iter().for_each(|node| _ = node.run_json(&["approve-key", "Bakery", &key]));
+    let entries = wait_for_agreement(&mill, &bakery, trustline);
+    store_record(&mill);
+    let (first_key, address) =
+        (mill.public_key, bakery.run_json(&["addresses"])["addresses"][0].as_str().unwrap().to_owned());
+    mill.stop(Signal::KILL);
+    let phrase = std::mem::replace(&mut mill.phrase, first_phrase);
+    assert!(mill.run_failing(&["recover", "--partner", &address]).contains("has no recovery record for this phrase"));
+    mill.phrase = phrase;
+    assert!(mill.run_failing(&["recover", "--partner", &address]).contains("has a ledger with trustlines"));
+    recover_from_phrase(&mut mill, &address, &[]);
+    assert_eq!((wait_for_agreement(&mill, &bakery, trustline), mill.public_key), (entries, first_key));
+}
 
-    node.stop(Signal::TERM);
-    let snapshot = read_files(&node);
-    node.start();
-    // The catch-up has several batches.
-    let build_invoice = |index: u32| json!({"trustline_id": trustline, "number": index.to_string(), "amount": "1"});
-    let batch = json!({"items": Vec::from_iter((0..300).map(build_invoice))});
-    peer.client.post::<Value>("/v1/invoices/batch", &batch).unwrap();
-    wait_for_agreement(&node, &peer, trustline);
-    node.stop(Signal::KILL);
-    reset_directory(&node, &snapshot);
-    node.start();
-    wait_for_question(&node);
+#[test]
+fn entries_return_up_to_the_last_record_if_both_ends_lose_their_ledgers() {
+    for ([mut node, mut peer, holder], trustline) in launch_both_sides() {
+        open_trustline(&peer, &holder);
+        node.post_invoice(trustline, "stored", "1.00").unwrap();
+        wait_for_agreement(&node, &peer, trustline);
+        [&node, &peer].into_iter().for_each(store_record);
+        node.post_invoice(trustline, "later", "2.00").unwrap();
+        for end in [&mut node, &mut peer] {
+            end.stop(Signal::KILL);
+            take_ledger(end);
+        }
+        [&mut node, &mut peer].into_iter().for_each(TestNode::start);
+        [&node, &peer].into_iter().for_each(wait_until_recovered);
+        assert_eq!(list_invoice_numbers(&wait_for_agreement(&node, &peer, trustline)), ["stored"]);
+        assert!([&node, &peer].iter().all(|end| has_attention_item(end, "lost_entries")));
+    }
 }

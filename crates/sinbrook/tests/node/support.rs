@@ -14,6 +14,7 @@ use sinbrook_node::api::status::Status;
 use sinbrook_node::api::trustlines::Trustline;
 use sinbrook_node::client::{Client, ClientError};
 use sinbrook_node::config::{Config, load_identity};
+use sinbrook_node::phrase::RecoveryPhrase;
 use sinbrook_protocol::{PublicKey, Signer, TrustlineId};
 use tempfile::TempDir;
 
@@ -68,6 +69,8 @@ pub struct TestNode {
     pub config: Config,
     pub public_key: PublicKey,
     pub client: Client,
+    /// The recovery phrase that its commands get.
+    pub phrase: String,
     /// The `TZ` of the next run.
     pub time_zone: Option<&'static str>,
     /// Further variables of the next runs and commands.
@@ -95,6 +98,7 @@ impl TestNode {
             config: Config::load(&data_directory).unwrap(),
             public_key: load_identity(&data_directory).unwrap().get_public_key(),
             client: Client::from_data_directory(&data_directory).unwrap(),
+            phrase: RecoveryPhrase::load(&data_directory).unwrap().to_string(),
             data_directory,
             time_zone: None,
             environment: Vec::new(),
@@ -107,6 +111,7 @@ impl TestNode {
     pub fn reload_files(&mut self) {
         self.config = Config::load(&self.data_directory).unwrap();
         self.public_key = load_identity(&self.data_directory).unwrap().get_public_key();
+        self.phrase = RecoveryPhrase::load(&self.data_directory).unwrap().to_string();
         self.client = Client::from_data_directory(&self.data_directory).unwrap();
     }
 
@@ -121,6 +126,7 @@ impl TestNode {
     pub fn build_command(&self, arguments: &[&str]) -> Command {
         let mut command = build_command(arguments);
         command.arg("--data-directory").arg(&self.data_directory).envs(self.environment.clone());
+        command.env("SINBROOK_RECOVERY_PHRASE", &self.phrase);
         command
     }
 
@@ -142,6 +148,8 @@ impl TestNode {
 
     /// Runs `sinbrook run`.
     pub fn spawn(&mut self) {
+        // A restore replaces the tokens.
+        self.client = Client::from_data_directory(&self.data_directory).unwrap_or_else(|_| self.client.clone());
         let log = File::create(self.root.path().join("log")).unwrap();
         let mut command = self.build_command(&["run", "--log-level", "debug", "--supervised"]);
         command.envs(self.time_zone.map(|name| ("TZ", name)));

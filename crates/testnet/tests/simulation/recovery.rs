@@ -25,7 +25,13 @@ const CENT: Amount = Amount(1);
 
 /// Returns [`OWNER`] with five partners, which also trade in a ring. Nobody confirms a restore.
 fn build_network(seed: u64) -> Simulation {
-    let options = Options { seed, holder_count: 3, confirms_restores: false, repeats_queued_documents: false, ..Options::default() };
+    let options = Options {
+        seed,
+        holder_count: 3,
+        confirms_restores: false,
+        repeats_queued_documents: false,
+        ..Options::default()
+    };
     let mut simulation = Simulation::new(6, options);
     for firm in 1..=CUSTOMER {
         simulation.open_trustline([OWNER, firm], [Amount::MAX; 2]);
@@ -43,7 +49,9 @@ fn get_owner(simulation: &Simulation) -> &Node {
 
 fn list_holders(simulation: &Simulation) -> Vec<u32> {
     let holders = get_owner(simulation).get_recovery_status().holders;
-    (1..=CUSTOMER).filter(|&firm| holders.iter().any(|holder| holder.peer_key == simulation.get_signer(firm).0)).collect()
+    (1..=CUSTOMER)
+        .filter(|&firm| holders.iter().any(|holder| holder.peer_key == simulation.get_signer(firm).0))
+        .collect()
 }
 
 fn list_invoices(simulation: &Simulation, firm: u32, peer: u32) -> Vec<String> {
@@ -63,7 +71,8 @@ fn block_key(simulation: &mut Simulation, firm: u32) {
 
 fn withdraw_document(simulation: &mut Simulation, peer: u32, number: &str) {
     let link = simulation.get_link(OWNER, peer).unwrap();
-    let position = get_owner(simulation).list_outbox(link).find(|view| view.document.number == number).unwrap().position;
+    let position =
+        get_owner(simulation).list_outbox(link).find(|view| view.document.number == number).unwrap().position;
     simulation.update_node(OWNER, |node| node.withdraw_document(link, position, true).unwrap());
     simulation.set_clearing(simulation.get_time(), OWNER, false);
 }
@@ -83,18 +92,36 @@ enum Conduct {
 }
 
 impl Conduct {
-    const ALL: [Self; 7] = [Self::Honest, Self::Away, Self::OldRecord, Self::DeniesRecord, Self::WithholdsSegments, Self::AltersSegments, Self::RepeatsSegment];
+    const ALL: [Self; 7] = [
+        Self::Honest,
+        Self::Away,
+        Self::OldRecord,
+        Self::DeniesRecord,
+        Self::WithholdsSegments,
+        Self::AltersSegments,
+        Self::RepeatsSegment,
+    ];
 
     fn start(self, simulation: &mut Simulation, holder: u32, backup: usize) {
         let mut first_segments = None;
         let lie = move |_, direction, peer, frame: &mut Frame| {
             frame.messages.retain_mut(|message| {
-                let (Message::Recovery(message), Direction::Outgoing, OWNER) = (message, direction, peer) else { return true };
+                let (Message::Recovery(message), Direction::Outgoing, OWNER) = (message, direction, peer) else {
+                    return true;
+                };
                 match (self, message) {
-                    (Self::DeniesRecord, RecoveryMessage::Inventory { locator, last_stamp, .. }) => (*locator, *last_stamp) = (None, None),
+                    (Self::DeniesRecord, RecoveryMessage::Inventory { locator, last_stamp, .. }) => {
+                        (*locator, *last_stamp) = (None, None)
+                    }
                     (Self::WithholdsSegments, RecoveryMessage::Segments(_)) => return false,
-                    (Self::AltersSegments, RecoveryMessage::Segments(list)) => list.iter_mut().skip(1).for_each(|bytes| bytes[30] ^= 1),
-                    (Self::RepeatsSegment, RecoveryMessage::Segments(list)) => *list = first_segments.get_or_insert_with(|| list.iter().take(1).cloned().collect::<Vec<_>>()).clone(),
+                    (Self::AltersSegments, RecoveryMessage::Segments(list)) => {
+                        list.iter_mut().skip(1).for_each(|bytes| bytes[30] ^= 1)
+                    }
+                    (Self::RepeatsSegment, RecoveryMessage::Segments(list)) => {
+                        *list = first_segments
+                            .get_or_insert_with(|| list.iter().take(1).cloned().collect::<Vec<_>>())
+                            .clone()
+                    }
                     _ => {}
                 }
                 true
@@ -137,7 +164,10 @@ fn run_recovery(seed: u64, conduct: Conduct, holder: u32, thief: u32, is_empty: 
     assert!(!get_owner(&simulation).is_restored(), "{case}");
     simulation.run_for(HOUR);
     assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER), ["saved", "early", "late"], "{case}");
-    assert!(simulation.get_view(OWNER, thief).is_blocked && list_invoices(&simulation, OWNER, thief).is_empty(), "{case}");
+    assert!(
+        simulation.get_view(OWNER, thief).is_blocked && list_invoices(&simulation, OWNER, thief).is_empty(),
+        "{case}"
+    );
     assert!(simulation.get_disk(OWNER).get_refusals().is_empty(), "{case}");
 }
 
@@ -178,20 +208,31 @@ fn restored_node_whose_holders_have_lost_the_record_waits_for_its_owner() {
 /// For the firm with the empty disk, a peer that returns an old prefix is the same as one with an old disk.
 #[test]
 fn entries_return_up_to_the_last_record_if_both_ends_lose_them() {
-    for (seed, is_owner_empty, is_peer_empty) in (0..4).flat_map(|seed| [(seed, true, true), (seed, true, false), (seed, false, false)]) {
+    for (seed, is_owner_empty, is_peer_empty) in
+        (0..4).flat_map(|seed| [(seed, true, true), (seed, true, false), (seed, false, false)])
+    {
         let mut simulation = build_network(seed);
         let backups = [OWNER, CUSTOMER].map(|firm| simulation.take_backup(firm));
         let expected = Vec::from_iter((0..700).map(|index| index.to_string()));
-        expected.iter().for_each(|number| _ = simulation.submit(simulation.get_time(), OWNER, CUSTOMER, build_invoice(number, CENT)));
+        expected.iter().for_each(|number| {
+            _ = simulation.submit(simulation.get_time(), OWNER, CUSTOMER, build_invoice(number, CENT))
+        });
         simulation.run_for(LOG_UPLOAD_DELAY + MINUTE);
         assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("unstored", CENT)), SAVED);
         for (firm, is_empty, backup) in [(OWNER, is_owner_empty, backups[0]), (CUSTOMER, is_peer_empty, backups[1])] {
-            simulation.start_fault(FaultKind::Crash(firm, if is_empty { CrashKind::EmptyDisk } else { CrashKind::OldDisk(backup) }), SECOND);
+            simulation.start_fault(
+                FaultKind::Crash(firm, if is_empty { CrashKind::EmptyDisk } else { CrashKind::OldDisk(backup) }),
+                SECOND,
+            );
         }
         simulation.run_for(HOUR);
         for (firm, peer) in [(OWNER, CUSTOMER), (CUSTOMER, OWNER)] {
-            let (node, case) = (simulation.get_node(firm).unwrap(), format!("seed {seed}, {is_owner_empty} {is_peer_empty}"));
-            assert!(list_invoices(&simulation, firm, peer) == expected && simulation.get_view(firm, peer).is_synced, "{case}");
+            let (node, case) =
+                (simulation.get_node(firm).unwrap(), format!("seed {seed}, {is_owner_empty} {is_peer_empty}"));
+            assert!(
+                list_invoices(&simulation, firm, peer) == expected && simulation.get_view(firm, peer).is_synced,
+                "{case}"
+            );
             assert_eq!(node.find_lost_entry_count(simulation.get_link(firm, peer).unwrap()), Some(0), "{case}");
             assert!(!node.is_restored(), "{case}");
         }
@@ -246,7 +287,8 @@ fn holder_stores_no_plain_text_and_no_more_than_a_few_snapshots() {
         assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice(&number, CENT)), QUEUED);
         simulation.run_for(2 * SECOND);
         withdraw_document(&mut simulation, CUSTOMER, &number);
-        simulation.update_node(OWNER, |node| node.write_setting(Default::default(), "test", "key", Some(vec![0; 2_000])));
+        simulation
+            .update_node(OWNER, |node| node.write_setting(Default::default(), "test", "key", Some(vec![0; 2_000])));
     }
     // The withdrawals take 200 KB, and all changes 4.5 MB.
     assert!(simulation.get_node(1).unwrap().count_held_records().1 < 700_000);
@@ -264,16 +306,28 @@ fn lifts_share_one_upload_and_then_the_network_is_silent() {
     let counter = upload_count.clone();
     let count_uploads = move |_, direction, _, frame: &mut Frame| {
         let is_upload = |message: &&Message| matches!(message, Message::Recovery(RecoveryMessage::Store(..)));
-        counter.fetch_add(frame.messages.iter().filter(is_upload).count() * usize::from(direction == Direction::Outgoing), Ordering::Relaxed);
+        counter.fetch_add(
+            frame.messages.iter().filter(is_upload).count() * usize::from(direction == Direction::Outgoing),
+            Ordering::Relaxed,
+        );
     };
     simulation.set_interceptor(OWNER, Some(Box::new(count_uploads)));
     simulation.switch_clearing(true);
     for round in 0..20 {
         simulation.run_for(10 * SECOND);
-        (0..5).for_each(|firm| _ = simulation.submit(simulation.get_time(), firm, (firm + 1) % 5, build_invoice(round, Amount(DEBT.0 / 20))));
+        (0..5).for_each(|firm| {
+            _ = simulation.submit(
+                simulation.get_time(),
+                firm,
+                (firm + 1) % 5,
+                build_invoice(round, Amount(DEBT.0 / 20)),
+            )
+        });
     }
     simulation.run_for(HOUR);
-    assert!(get_owner(&simulation).get_statistics().committed_lift_count > 2 && simulation.get_total_debt() == Amount::ZERO);
+    assert!(
+        get_owner(&simulation).get_statistics().committed_lift_count > 2 && simulation.get_total_debt() == Amount::ZERO
+    );
     assert_eq!(upload_count.load(Ordering::Relaxed), 2, "one for each holder");
     assert!(simulation.get_time() - simulation.get_last_frame_time() > 50 * MINUTE);
 }

@@ -196,7 +196,12 @@ fn private_files_backups_and_restored_ledgers_survive() {
 
     let backup = PendingBackup::create(&backup_directory.path().join("backup")).unwrap();
     backup.finish(simulate_power_loss(&directory).path(), Encryption::Always).unwrap();
-    restore_backup(&simulate_power_loss(&backup_directory).path().join("backup"), restored_directory.path(), RecoveryPhrase::load(directory.path()).ok()).unwrap();
+    restore_backup(
+        &simulate_power_loss(&backup_directory).path().join("backup"),
+        restored_directory.path(),
+        RecoveryPhrase::load(directory.path()).ok(),
+    )
+    .unwrap();
     check_restart(simulate_power_loss(&restored_directory).path(), 1);
 }
 

@@ -25,19 +25,26 @@ impl Host {
 
     /// Starts the recovery of `node`, whose key policies are on its disk.
     pub(super) fn start_recovery(&mut self, node: &mut Node, now: Time) {
-        node.start_recovery(now, RecoveryOptions { holder_count: self.options.holder_count, ..RecoveryOptions::default() });
+        node.start_recovery(
+            now,
+            RecoveryOptions { holder_count: self.options.holder_count, ..RecoveryOptions::default() },
+        );
         self.load_key_policies();
     }
 
     pub(super) fn schedule_confirmation(&mut self) {
         if self.options.confirms_restores {
-            self.schedule(self.now + if self.has_holders() { CONFIRMATION_DELAY } else { Duration::ZERO }, Input::ConfirmRestore);
+            self.schedule(
+                self.now + if self.has_holders() { CONFIRMATION_DELAY } else { Duration::ZERO },
+                Input::ConfirmRestore,
+            );
         }
     }
 
     /// Stores `policy`. While the node is down, the owner edits its disk.
     pub(super) fn store_key_policy(&mut self, id: TrustlineId, policy: KeyPolicy) {
-        let (key, value) = (format_setting_key(PEER_KEY_SECTION, &id.to_string()), (policy.approved_key, policy.blocked_key));
+        let (key, value) =
+            (format_setting_key(PEER_KEY_SECTION, &id.to_string()), (policy.approved_key, policy.blocked_key));
         let record = Record { key, stamp: self.now.shift(self.wall_clock_offset), value: Some(wire::encode(&value)) };
         self.disk.lock().apply_write(Write::Record(record.clone().into()));
         self.node.iter_mut().for_each(|node| node.write_record(record.clone()));
@@ -66,7 +73,11 @@ impl Host {
         while let Some(node) = self.node.as_ref().filter(|node| node.get_link_count() > self.slots_by_link.len()) {
             let link = LinkId(self.slots_by_link.len() as u32);
             let peer_key = node.get_trustline(link).record.peer_key;
-            let slot = self.neighbours.iter().position(|neighbour| neighbour.key == peer_key).expect("the record is authentic");
+            let slot = self
+                .neighbours
+                .iter()
+                .position(|neighbour| neighbour.key == peer_key)
+                .expect("the record is authentic");
             self.neighbours[slot].link = Some(link);
             self.slots_by_link.push(slot as u32);
             self.schedule_redial(slot as u32, self.now);
