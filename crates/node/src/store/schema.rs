@@ -74,7 +74,7 @@ pub(super) fn is_empty(connection: &Connection) -> rusqlite::Result<bool> {
 /// Marks an empty database as that of a new firm. Any other empty one is taken for a lost ledger.
 pub(super) fn mark_as_new(connection: &Connection) -> rusqlite::Result<()> {
     connection.execute_batch(&format!(
-        "PRAGMA synchronous = OFF; PRAGMA page_size = {PAGE_BYTES}; PRAGMA application_id = {APPLICATION_ID}"
+        "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA page_size = {PAGE_BYTES}; PRAGMA application_id = {APPLICATION_ID}"
     ))
 }
 

@@ -8,6 +8,7 @@ use rusqlite::Connection;
 use rusqlite::config::DbConfig;
 use sinbrook_protocol::recovery::LOCATOR_KEY;
 use sinbrook_protocol::storage::{Archive, StoredState, Write, WriteBatch};
+use tempfile::NamedTempFile;
 
 use super::log::{Log, read_log};
 use super::paths::{check_link, sync_database_directory};
@@ -204,9 +205,10 @@ impl Drop for Store {
 /// Creates the ledger of a new firm in `data_directory`, whose node then knows that it has lost nothing. The caller must
 /// sync the directory.
 pub(crate) fn create_new_ledger(data_directory: &Path) -> Result<(), StoreError> {
-    let path = data_directory.join(LEDGER_FILE_NAME);
-    schema::mark_as_new(&open_private_database(&path)?)?;
-    Ok(File::open(path)?.sync_all()?)
+    let file = NamedTempFile::new_in(data_directory)?;
+    schema::mark_as_new(&Connection::open(file.path())?)?;
+    file.as_file().sync_all()?;
+    Ok(file.persist(data_directory.join(LEDGER_FILE_NAME)).map(drop).map_err(|error| error.error)?)
 }
 
 /// Opens a database, which it creates so that only its owner can read it.

@@ -23,3 +23,12 @@ test("blocks a key, replaces it, and continues the trustline once the new one is
   await mill.submitDialog({ "Their new key": key }, "Approve");
   await mill.waitForText(".figure", /Owes you100\.00/);
 });
+
+test("shows when the recovery record was stored, and the phrase", async () => {
+  const { mill } = await startPair();
+  await mill.openSection("Trustlines");
+  await mill.clickButton("Store now");
+  await mill.waitForText("dl", /Last stored.*\d.*Stored withBakery/);
+  await mill.clickButton("Show recovery phrase");
+  await mill.waitForText("dialog code", /^(\w+ ){23}\w+$/);
+});

@@ -13,6 +13,7 @@ use sinbrook_node::store::{Reader, Store};
 use sinbrook_protocol::{Amount, PublicKey, Signer, TrustlineId, wire};
 
 use crate::disk_faults::DiskFaults;
+use crate::format::{extract_fixture, load_node};
 use crate::invitations::create_invitation;
 use crate::keys::replace_key;
 use crate::recovery::take_ledger;
@@ -345,4 +346,37 @@ fn export_is_synced_before_it_replaces_a_file() {
     // The calls are one write, the sync of the file, the rename unless it bypasses the C library, and one more sync.
     let results = [1, 2].map(|index| faults.inject_fault("fail", index, "/exports", || is_successful(&node, &export)));
     assert_eq!(results, [(false, true); 2]);
+}
+
+#[test]
+fn files_of_release_0_4_0_move_into_the_ledger_after_a_fault_at_any_write() {
+    let archive = extract_fixture("format-5-release.tar.gz");
+    let mut node = load_node(&archive, "brewery");
+    let (faults, files) = (DiskFaults::install(&mut node), read_files(&node));
+    let old_contacts = serde_json::from_slice(&fs::read(node.data_directory.join("contacts.json")).unwrap()).unwrap();
+    let expected = Contacts { needs_phrase: true, ..old_contacts };
+    assert!(!expected.peer_keys.is_empty() && !expected.confirmed_layouts.is_empty());
+    DiskFaults::test_each_fault(|action, index| {
+        reset_directory(&node, &files);
+        // The command converts the directory as a start does, and then ends.
+        let (_, is_hit) =
+            faults.inject_fault(action, index * 7, "/node", || is_successful(&node, &["replace-key", "--yes"]));
+        let reader = Store::open(&node.data_directory).unwrap().open_reader().unwrap();
+        assert_eq!(Contacts::read(&reader).unwrap(), expected, "{action} {index}");
+        let counts = ["ended_documents", "addresses"].map(|section| reader.read_settings(section).unwrap().len());
+        assert!(counts == [1, 2] && !reader.is_restored().unwrap(), "{action} {index}: {counts:?}");
+        is_hit
+    });
+    let names = read_files(&node).into_iter().map(|(path, _)| path.file_name().unwrap().to_str().unwrap().to_owned());
+    let mut names = Vec::from_iter(names.filter(|name| !name.contains(".sqlite")));
+    names.sort();
+    assert_eq!(names, [CONFIG_FILE_NAME, IDENTITY_FILE_NAME]);
+
+    // The owner cannot restore an encrypted backup before it has the phrase.
+    for (name, expected_start) in [("plain", "SQLite"), ("encrypted", "age-")] {
+        let path = archive.path().join(name);
+        node.run_json(&["backup", path.to_str().unwrap()]);
+        assert!(fs::read(path).unwrap().starts_with(expected_start.as_bytes()));
+        node.run_json(&["recovery-phrase"]);
+    }
 }

@@ -190,7 +190,7 @@ fn unblock_saves_the_documents_that_both_ends_have_queued() {
             assert!(node.run_failing(&["accept", invitation, "--yes"]).contains("has blocked"));
         }
         partner.run_json(&["unblock", &owner.config.name]);
-        assert_eq!(wait_for_agreement(&owner, &partner, trustline).len(), 2 + 4);
+        assert_eq!(crate::recovery::list_invoice_numbers(&wait_for_agreement(&owner, &partner, trustline)).len(), 4);
         assert!(partner.run_failing(&["unblock", &owner.config.name]).contains("not blocked"));
     });
 }

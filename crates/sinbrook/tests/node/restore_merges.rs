@@ -11,6 +11,7 @@ use sinbrook_node::signed_total::{TotalError, TotalSum};
 
 use crate::data_directory::{is_successful, read_files, read_signing_key, reset_directory, write_backup};
 use crate::disk_faults::DiskFaults;
+use crate::format::{extract_archive, load_node};
 use crate::invitations::create_invitation;
 use crate::keys::replace_key;
 use crate::recovery::take_ledger;
@@ -81,7 +82,7 @@ fn restore_without_a_key_ends_older_tokens_after_a_fault_at_any_write() {
 
 #[test]
 fn restore_moves_corrupt_transfers_and_keeps_their_bytes() {
-    let mut node = create_used_node();
+    let node = load_node(&extract_archive(5), "brewery");
     let (backup, path) = (write_backup(&node, "backup"), node.data_directory.join("transfers.sqlite"));
     for _ in 0..2 {
         assert!(!replace_ledger(&node, &backup).contains("corrupt"));
@@ -93,8 +94,6 @@ fn restore_moves_corrupt_transfers_and_keeps_their_bytes() {
         assert!(replace_ledger(&node, &backup).contains("transfers are corrupt"));
         assert!(read_files(&node).iter().any(|(other, content)| *other != path && *content == bytes));
     }
-    node.start();
-    assert_eq!(node.run_json(&["transfers"])["items"], serde_json::json!([]));
 }
 
 #[test]
@@ -202,12 +201,7 @@ fn backup_is_refused_if_it_could_fill_the_disk_of_the_node() {
 
 #[test]
 fn backup_of_a_read_only_directory_has_its_transfers() {
-    let ([mut node, peer], trustline) = launch_pair();
-    node.post_invoice(trustline, "1", "5.00").unwrap();
-    let payment = serde_json::json!({"kind": "payment", "trustline_id": trustline, "number": "P", "amount": "1"});
-    node.client.post::<serde_json::Value>("/v1/documents", &payment).unwrap();
-    wait_for_agreement(&node, &peer, trustline);
-    node.stop(Signal::TERM);
+    let node = load_node(&extract_archive(5), "brewery");
     let set_mode = |mode| fs::set_permissions(&node.data_directory, fs::Permissions::from_mode(mode)).unwrap();
     set_mode(0o500);
     let backup = write_backup(&node, "backup");

@@ -43,7 +43,7 @@ export function createApproveKeyButton(trustline) {
 export function createReplaceKeyButton({ signing_key }) {
   const content = {
     title: "Replace your key?",
-    note: "For a key or backup that may be stolen. Every trustline stops until the other firm has approved your new key. Your API tokens change too, and unused invitations are revoked. You cannot undo it. Make a new backup afterwards.",
+    note: "For a key or backup that may be stolen. Every trustline stops until the other firm has approved your new key. Your API tokens change too, and unused invitations are revoked. You cannot undo it. Write down your new recovery phrase and make a new backup afterwards.",
     submitLabel: "Replace",
   };
   return createFormButton("Replace key", content, async () => {

@@ -15,6 +15,7 @@ import { createAge, createLiveRegion } from "../components/live-region.js";
 import { createBadge, createBox, createCard, createElement, createNote, createPageHeading } from "../dom.js";
 import { formatCount, formatOptionalAmount, formatTime } from "../format.js";
 import { getLabel } from "../labels.js";
+import { loadRecovery, renderRecovery } from "./recovery.js";
 
 /** @import { OwnAddresses, OwnKeys, InvitationItem, Trustline } from "#api" */
 /** @import { Column } from "../components/list.js" */
@@ -153,5 +154,6 @@ export function createTrustlinesView() {
       "Your key",
       createLiveRegion(() => getJson("/v1/key"), renderKey),
     ),
+    createCard("Recovery", createLiveRegion(loadRecovery, renderRecovery)),
   ];
 }

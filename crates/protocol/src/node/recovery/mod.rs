@@ -185,8 +185,8 @@ impl Node {
             self.finish_restore(now);
             let confirmed_at = now.shift(self.wall_clock_offset);
             self.write_value(CONFIRMED_AT_KEY.into(), &confirmed_at);
-            (self.recovery.confirmed_at, self.recovery.gate) = (Some(confirmed_at), Gate::Open);
-            self.recovery.needs_review = true;
+            (self.recovery.confirmed_at, self.recovery.needs_review) = (Some(confirmed_at), true);
+            self.open_gate();
         }
     }
 
@@ -328,7 +328,7 @@ impl Node {
     }
 
     fn report_lost_disk(&mut self, link: LinkId) {
-        if self.has_lost_disk(link) && self.recovery.sessions.contains_key(&link) && self.supports_recovery(link) {
+        if self.has_lost_disk(link) && self.supports_recovery(link) {
             self.send_message(link, Message::Recovery(RecoveryMessage::LostDisk));
         }
     }
@@ -372,7 +372,7 @@ impl Node {
             return;
         }
         if has_all_answers || (self.recovery.gate == Gate::Overdue && (has_quorum || !self.is_restored())) {
-            self.recovery.gate = Gate::Open;
+            self.open_gate();
         }
         if self.recovery.gate == Gate::Open {
             if self.is_restored() && has_quorum && answers.contains(&true) {
@@ -382,10 +382,17 @@ impl Node {
         }
     }
 
+    fn open_gate(&mut self) {
+        if std::mem::take(&mut self.recovery.gate) != Gate::Open {
+            Vec::from_iter(self.recovery.sessions.keys().copied())
+                .into_iter()
+                .for_each(|link| self.report_lost_disk(link));
+        }
+    }
+
     fn resume_links(&mut self, now: Time) {
         let links = self.recovery.deferred_starts.keys().copied().filter(|&link| !self.is_link_waiting(link));
         for link in Vec::from_iter(links) {
-            self.report_lost_disk(link);
             let id = self.links[link.get_index()].replica.get_connection_id();
             match self.recovery.deferred_starts.remove(&link) {
                 Some(DeferredStart::SendHello) => {

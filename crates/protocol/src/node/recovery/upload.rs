@@ -55,6 +55,8 @@ pub(super) struct Changes {
     unwritten_links: Vec<LinkId>,
     grown_links: BTreeSet<LinkId>,
     logs_due_at: Option<Time>,
+    /// The locator has the latest settings of the holders.
+    is_locator_current: bool,
     /// The connections that may need the locator, or have segments to discard.
     unreviewed_links: BTreeSet<LinkId>,
     /// What a download has shown of a partner: its highest stamp, and the entries that it has of each link.
@@ -164,9 +166,9 @@ impl Node {
 
     /// A restored node uploads nothing, so that it never replaces a record that it has not heard.
     pub(super) fn advance_uploads(&mut self, now: Time) {
-        let is_due = self.pass_due_changes(now);
+        self.pass_due_changes(now);
         if self.recovery.gate == Gate::Open && !self.is_restored() && self.recovery.recovered_outbox.is_none() {
-            if self.choose_holders(now) || is_due {
+            if self.choose_holders(now) | !std::mem::replace(&mut self.recovery.changes.is_locator_current, true) {
                 self.update_locator();
             }
             self.review_sessions();
@@ -183,16 +185,16 @@ impl Node {
         }
     }
 
-    /// Passes the changes that are due to the running uploads, and returns whether there were any.
-    fn pass_due_changes(&mut self, now: Time) -> bool {
+    /// Passes the changes that are due to the running uploads.
+    fn pass_due_changes(&mut self, now: Time) {
         let holders = self.list_holders();
         let changes = &mut self.recovery.changes;
         let [has_keys, has_logs] = [&mut changes.keys_due_at, &mut changes.logs_due_at]
             .map(|time| time.take_if(|time| *time <= now).is_some());
         if !has_keys && !has_logs {
-            return false;
+            return;
         }
-        changes.last_due_at = Some(now);
+        (changes.last_due_at, changes.is_locator_current) = (Some(now), false);
         let keys = std::mem::take(&mut changes.keys);
         let links = if has_logs { std::mem::take(&mut changes.grown_links) } else { BTreeSet::new() };
         for link in holders {
@@ -204,7 +206,6 @@ impl Node {
             // Beyond the quota, the signed heads still show a peer that returns too short a log.
             upload.keys.extend(links.iter().filter(|_| !*accepts_logs).copied().map(ItemKey::Trustline));
         }
-        true
     }
 
     /// Returns whether `link` is a connected holder that lacks a setting or a document, or with `includes_logs` an entry.

@@ -79,6 +79,7 @@ fn draw_options(random: &mut Random) -> Options {
         sync_time: Duration::from_micros(choose_value(random, &[100, 2_000, 2_000, 15_000])),
         max_clock_offset: Duration::from_secs(choose_value(random, &[0, 1, 300])),
         firms_per_machine: choose_value(random, &[1, 1, 3, 100]),
+        holder_count: read_variable("HOLDER_COUNT", 0) as usize,
         repeats_queued_documents: random.random_bool(0.3),
         ..Options::default()
     }
