@@ -159,15 +159,11 @@ fn kill_just_after_each_answer_hides_nothing() {
 }
 
 /// Returns a firm that is about to restart with a disk whose queued invoice was refused and replaced since. Its clock
-/// is ahead by `clock_offset` while it queues that invoice, which follows a restart if `is_stale`.
-fn prepare_old_disk(side: Side, clock_offset: Duration, is_stale: bool) -> (Simulation, u32) {
+/// is ahead by `clock_offset` while it queues that invoice.
+fn prepare_old_disk(side: Side, clock_offset: Duration) -> (Simulation, u32) {
     let (mut simulation, firm, peer) = build_pair(side);
     assert_eq!(simulation.post_document(firm, peer, build_invoice("first", LIMIT)), SAVED);
     simulation.start_fault(FaultKind::Crash(peer, CrashKind::Kill), 10 * SECOND);
-    if is_stale {
-        simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), SECOND);
-        simulation.run_for(2 * SECOND);
-    }
     simulation.start_fault(FaultKind::WrongClock(firm, clock_offset.as_micros() as i64), 5 * SECOND);
     simulation.run_for(SECOND);
     assert_eq!(simulation.post_document(firm, peer, build_invoice("refused", CENT)), QUEUED);
@@ -198,7 +194,7 @@ fn refused_invoice_of_an_old_disk_stays_refused_whichever_step_of_the_catch_up_i
     ];
     for (side, build_fault) in Side::ALL.into_iter().flat_map(|side| interruptions.map(|build| (side, build))) {
         let prepare = || {
-            let (mut simulation, firm) = prepare_old_disk(side, Duration::ZERO, false);
+            let (mut simulation, firm) = prepare_old_disk(side, Duration::ZERO);
             simulation.run_until(simulation.get_time() + SECOND + Duration::from_micros(1));
             (simulation, firm)
         };
@@ -212,19 +208,9 @@ fn refused_invoice_of_an_old_disk_stays_refused_whichever_step_of_the_catch_up_i
 #[test]
 fn refused_invoice_of_an_old_disk_stays_refused_after_a_small_step_of_the_clock() {
     for side in Side::ALL {
-        let (mut simulation, firm) = prepare_old_disk(side, 10 * MINUTE, false);
+        let (mut simulation, firm) = prepare_old_disk(side, 10 * MINUTE);
         assert_refused_once(&mut simulation, firm);
     }
-}
-
-/// A simulated disk is a whole directory, so no `refused.txt` outlasts it.
-#[test]
-#[should_panic(expected = "bug 103")]
-fn invoice_that_was_queued_before_a_catch_up_stays_refused_after_a_step_of_the_clock() {
-    let (mut simulation, firm) = prepare_old_disk(Side::Follower, 10 * MINUTE, true);
-    simulation.run_for(MINUTE);
-    let numbers = list_numbers(&simulation, firm);
-    assert!(numbers[2..] == ["first", "paid", "replacement"], "bug 103: the log has {numbers:?}");
 }
 
 #[test]

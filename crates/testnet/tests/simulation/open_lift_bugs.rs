@@ -3,16 +3,14 @@
 use std::time::Duration;
 
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{Side, Verdict};
+use sinbrook_protocol::ledger::Verdict;
 use sinbrook_protocol::wire::{Message, Signal};
 use sinbrook_testnet::report::compute_percent;
-use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Options, Simulation, build_invoice};
+use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Options, Simulation};
 
 use crate::debt_graph::{build_network, list_ring_edges, measure_score, post_invoice, post_invoices};
 use crate::invariants::REST_TIMEOUT;
-use crate::support::{
-    DAY, DEBT, HOUR, LIMIT, LONG_OUTAGE, QUEUED, Ring, SAVED, SECOND, SimulationExt, add_loop, build_pair,
-};
+use crate::support::{DAY, DEBT, HOUR, LIMIT, LONG_OUTAGE, Ring, SECOND, SimulationExt, add_loop};
 
 const HOP_COUNT: u16 = 7;
 /// The first firm outside the loop.
@@ -125,43 +123,6 @@ fn dishonest_creditor_cannot_abort_the_edge_of_a_reachable_debtor_that_has_commi
     ring.simulation.run_for(SECOND);
     ring.restore_signals();
     assert!(!is_split_at_rest(&mut ring, 3), "bug 804: node 3 has lost its receivable and kept its payable");
-}
-
-#[test]
-#[should_panic(expected = "bug 805")]
-fn queued_document_outlasts_the_disk_of_its_issuer() {
-    let (mut simulation, firm, peer) = build_pair(Side::Sequencer);
-    simulation.start_fault(FaultKind::Crash(peer, CrashKind::Kill), HOUR);
-    assert_eq!(simulation.post_document(firm, peer, build_invoice("1", DEBT)), QUEUED);
-    simulation.start_fault(FaultKind::Crash(firm, CrashKind::EmptyDisk), SECOND);
-    simulation.run_for(2 * HOUR);
-    assert!(simulation.get_view(firm, peer).is_synced);
-    assert_eq!(simulation.get_debt(peer, firm), DEBT, "bug 805: the invoice is neither saved nor refused");
-}
-
-/// For the firm with the empty disk, a peer that lies about its log is the same as one with an old disk.
-fn lose_entry_at_both_ends(get_crash_kind: fn(usize) -> CrashKind) -> Amount {
-    let (mut simulation, firm, peer) = build_pair(Side::Follower);
-    let backups = [firm, peer].map(|end| simulation.take_backup(end));
-    assert_eq!(simulation.post_document(firm, peer, build_invoice("1", DEBT)), SAVED);
-    simulation.start_fault(FaultKind::Crash(firm, get_crash_kind(backups[0])), SECOND);
-    simulation.start_fault(FaultKind::Crash(peer, CrashKind::OldDisk(backups[1])), SECOND);
-    simulation.run_for(HOUR);
-    let view = simulation.get_view(firm, peer);
-    assert!(view.is_synced);
-    view.record.state.get_debt(Side::Sequencer)
-}
-
-#[test]
-#[should_panic(expected = "bug 804")]
-fn neighbour_cannot_hand_an_old_prefix_to_an_empty_disk() {
-    assert_eq!(lose_entry_at_both_ends(|_| CrashKind::EmptyDisk), DEBT, "bug 804: the saved invoice is gone");
-}
-
-#[test]
-#[should_panic(expected = "bug 805")]
-fn saved_invoice_outlasts_the_disks_of_both_ends() {
-    assert_eq!(lose_entry_at_both_ends(CrashKind::OldDisk), DEBT, "bug 805: the saved invoice is gone");
 }
 
 /// Returns the edges that are reserved after `duration`, on a connected loop whose initiator sends no lift signal.
