@@ -30,3 +30,18 @@ These options were rejected by reasoning, without code:
 | Inode numbers or change times | A snapshot of a disk keeps them, and a move or a copy changes them |
 | A counter of decisions outside the data directory | It shows a rollback without log growth, but not that of a whole machine, and the node would write outside its directory |
 | A counter of decisions at the peers | It also covers logs that have not grown, if a peer was connected. It needs a stored field at both ends, and is the next thing to try |
+
+## Second design: in the core
+
+With all durable state in one database, an old ledger always means old decisions, so the file of lengths and the restart are gone. The
+replica reports the proof, and the node writes its restored mode in the transaction of the first lost entry. The simulator now runs this
+code: `restored_mode.rs` crashes the node at each step of the catch-up, and every campaign seed with an old disk passes through it.
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| How does the follower get its signature back? | The control packet that 0.4.0 has, as an output and an input of the core | A ledger message, which would have needed a second path for 0.4.0 |
+| What dates a lost entry at the follower? | The unsigned time of the notice | Waiting for the entry at the proved head. A lie can only repeat a question after a real loss |
+| Which documents wait? | Those that the disk had at the start | All pending ones, which held back what the owner had issued since |
+| Are those documents older than every lost entry? | Only after `restore` | Always. A document that the old disk had queued one restart earlier would have been refused |
+
+It also ended the last case of [142](bugs/142.md).

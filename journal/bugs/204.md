@@ -1,7 +1,6 @@
 # 204: A bilateral set-off passed a queued hold
 
-- **Status:** fixed between nodes of 0.4.0. Open with a peer of 0.3.0, which validates every entry with the old rules:
-  `queued_hold_is_saved_in_full_with_a_sequencer_of_ledger_version_3` is expected to fail.
+- **Status:** fixed. Release 0.3.0 is no longer a peer, and [explicit set-offs](../explicit-set-offs.md) have replaced the fix below.
 - **Found by:** the independent tests of the core and the page, by a model.
 - **Symptom:** An opposite invoice paid the invoice that a hold was queued for, behind a reservation or at an offline follower.
 - **Cause:** `cancel_free_claims` ran after every entry, and the sequencer knew nothing of the follower's outbox.

@@ -1,7 +1,6 @@
 # 207: An import relied on another hold
 
-- **Status:** fixed, except for one gap with a peer of 0.3.0: if the owner releases the other hold while this firm has clearable
-  debt, the peer sets off before the import's hold follows.
+- **Status:** fixed. The last gap needed a peer of 0.3.0, which is no longer supported.
 - **Found by:** the independent tests of the clients and the page, by models.
 - **Symptom:** An import said `held` without a hold of its own, and the other hold ended later. With a peer of 0.3.0 it held
   nothing, not even the free part.

@@ -1,6 +1,6 @@
 # 225: A slow clock defeats the other firm's delay of set-offs
 
-**Status:** fixed between nodes of this release; partly with a follower of 0.3.0. **Found by:** the independent test of the core (a model).
+**Status:** fixed. The rest needed a follower of 0.3.0, which is no longer supported. **Found by:** the independent test of the core (a model).
 
 **Symptom:** With `delay_hours` 48 and a follower that was 3 days slow, two invoices were set off as soon as the clock was corrected.
 

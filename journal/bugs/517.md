@@ -1,6 +1,6 @@
 # Nodes of release 0.2.0 take part in no loop of later ones
 
-**Status:** open
+**Status:** closed: releases before 0.4.0 no longer connect, and both owners are told to upgrade.
 
 **Found by:** earlier journal entries, written by models.
 

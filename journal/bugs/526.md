@@ -1,6 +1,6 @@
 # A clean restart beside nodes of release 0.3.0 gives 38%
 
-**Status:** partly fixed
+**Status:** closed: release 0.3.0 is no longer a peer.
 
 **Found by:** an independent test on real processes, by a model.
 

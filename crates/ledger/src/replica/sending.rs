@@ -12,6 +12,7 @@ use crate::{
     Origin, Rejection, Setting, Side, Submission, TrustlineState,
 };
 
+const MAX_REFUSALS_PER_TURN: usize = 128;
 const SUPERSEDED_CAUSE: &str =
     "it was queued in a restored backup, and a later change has replaced it; issue it again if it still applies";
 
@@ -51,9 +52,11 @@ impl Replica {
 
     /// Appends or proposes unsent documents, as far as the window allows and none waits for an answer.
     pub fn send_documents(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
-        for _ in 0..WINDOW_ENTRIES {
-            if !self.can_send_documents() {
-                return;
+        let pending_count = self.outbox.get_documents().len();
+        while self.can_send_documents() {
+            // Refused documents fill no window, so the disk paces them, and the other trustlines get their turns.
+            if self.outbox.get_documents().len() + MAX_REFUSALS_PER_TURN <= pending_count {
+                return effects.emit_when_durable(LedgerEffect::ResumeSending(self.connection));
             }
             let Some(position) = self.outbox.find_unsent().filter(|&position| !self.waits_for_peer_terms(position))
             else {
@@ -82,8 +85,6 @@ impl Replica {
                 self.handle_document_rejection(position, rejection, clocks, effects);
             }
         }
-        // Refused documents fill no window, so the disk paces them, and the other trustlines get their turns.
-        effects.emit_when_durable(LedgerEffect::ResumeSending(self.connection));
     }
 
     /// Returns the follower's documents that the sequencer has not answered.

@@ -294,7 +294,7 @@ fn refusals_of_a_large_outbox_are_spread_over_transactions() {
     (0..5_000).for_each(|index| _ = simulation.submit(time, firm, peer, build_invoice(index, LIMIT + CENT)));
     let count_refusals = |simulation: &Simulation| simulation.get_disk(firm).get_refusals().len();
     assert!(simulation.run_until_condition(2 * MINUTE, |simulation| count_refusals(simulation) > 0));
-    assert!(count_refusals(&simulation) <= 2_048, "{} refusals", count_refusals(&simulation));
+    assert!(count_refusals(&simulation) <= 512, "{} refusals", count_refusals(&simulation));
     simulation.assert_promises(&[]);
     assert_eq!(count_refusals(&simulation), 5_000);
 }
