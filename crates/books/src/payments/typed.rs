@@ -182,7 +182,9 @@ impl Account<'_> {
         let CreditNoteRequest { number, amount, invoice, issue_date, decision, .. } = request.clone();
         let (number, pending_number) = (number.trim().to_owned(), format!("credit note {}", get_number_key(&number)));
         let is_booked = self.find_own_document(DocumentKind::CreditNote, &number).is_some();
-        let is_reported = self.find_own_document(DocumentKind::PendingCredit, &pending_number).is_some();
+        // A statement has absorbed it, also if the source has changed since.
+        let is_reported = self.state.get_account(self.view.side).statements[self.view.side].is_some()
+            && self.find_own_document(DocumentKind::PendingCredit, &pending_number).is_some();
         self.check_direction(decision.is_some() || is_booked || is_reported, "credit note")?;
         if is_booked || (self.view.get_source().0 != Source::Books && !is_reported) {
             let body = DocumentBody::CreditNote { amount, invoice, issue_date: issue_date.map(to_protocol_date) };

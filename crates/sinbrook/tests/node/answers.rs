@@ -8,7 +8,7 @@ use sinbrook_protocol::{Amount, TrustlineId};
 
 use crate::documents::Firms;
 use crate::format::{extract_archive, load_node, start_nodes};
-use crate::recovery::{has_attention_item, list_invoice_numbers, put_ledger, take_ledger};
+use crate::recovery::{has_attention_item, list_invoice_numbers, put_ledger, store_record, take_ledger};
 use crate::support::{TestNode, create_pair, get_error, launch_pair, open_trustline, wait_for_agreement, wait_until};
 
 /// Posts `items` as one batch to `path`, and returns the effect or the error code of each.
@@ -81,6 +81,7 @@ pub fn restore_backup(node: &mut TestNode, path: &str) {
     node.stop(Signal::TERM);
     fs::remove_dir_all(&node.data_directory).unwrap();
     node.run_json(&["restore", path]);
+    node.reload_files();
 }
 
 pub fn write_backup(node: &TestNode) -> String {
@@ -386,15 +387,16 @@ fn lost_ledger_lists_no_refusal_of_a_saved_opening() {
     bakery.run_json(&["accept", invitation.as_str().unwrap(), "--yes"]);
     let trustline = TrustlineId::from_keys(mill.public_key, bakery.public_key);
     wait_for_agreement(&mill, &bakery, trustline);
+    store_record(&mill);
     stop_peer(&mill, &mut bakery);
     mill.stop(Signal::TERM);
     take_ledger(&mill);
     mill.config.name = "Mill Limited".into();
     mill.config.save(&mill.data_directory).unwrap();
     mill.start();
-    wait_until("the opening is queued again", || mill.get_status().pending_count == 1);
     bakery.start();
-    wait_until("the outbox is empty", || mill.get_status().pending_count == 0);
+    wait_until("the new name is saved", || bakery.get_trustline(trustline).unwrap().peer_name == "Mill Limited");
+    wait_for_agreement(&mill, &bakery, trustline);
     assert_eq!(list_field(&mill, "/v1/refusals", "kind"), json!([]));
 }
 

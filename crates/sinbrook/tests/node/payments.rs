@@ -66,7 +66,6 @@ fn books_whole_days_once_across_a_kill_and_a_restore() {
     let Firms { mill, bakery, .. } = firms;
     stop_peer(mill, bakery);
     restore_backup(mill, &backup);
-    mill.reload_files();
     mill.start();
     import_statement(mill, &[&path, "--posted-through", &format_day(0)]);
     bakery.start();

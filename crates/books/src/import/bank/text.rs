@@ -174,9 +174,11 @@ fn join_digit_groups(words: &[&str]) -> Option<(usize, String)> {
 }
 
 fn rate_number(number: &str, label: &str, is_alone: bool) -> Confidence {
+    let is_labelled = VOCABULARY.words.number_prefixes.contains(label);
     match () {
+        () if number.len() < 3 && (is_alone || is_labelled) => Confidence::Medium,
         () if number.len() < 3 => Confidence::Low,
-        () if VOCABULARY.words.number_prefixes.contains(label) => Confidence::High,
+        () if is_labelled => Confidence::High,
         () if is_year(number) => Confidence::Low,
         () if is_alone || number.contains(char::is_alphabetic) || VOCABULARY.words.instalments.contains(label) => {
             Confidence::High

@@ -77,6 +77,10 @@ fn attributes_by_identifiers_alone() {
         ("2176: bare, in part", "import 6 2: 6,Corner Bakery,600,1041 1042", "500/0 250/0 ?600 ?250"),
         ("customer-number", "import 6 2: 6,Corner Bakery,120,Customer no. 1042 invoice 1041", "380/380 250/250"),
     ]);
+    assert_scenarios(&setup(["7", "8"]), &[
+        ("short number", "import 6 2: 6,Holding,100,Invoice 8 / 6,Holding,50,7", "500/450 250/150 ?50 ?100"),
+        ("count", "import 6 2: 6,Corner Bakery,100,8 bags of flour", "400/400 250/250"),
+    ]);
     assert_scenarios(&setup(["A-7", "A-7"]), &[
         ("payer's own number", "import 6 2: 6,Corner Bakery,100,A-7", "400/400 250/250"),
         ("number of several trustlines", "import 6 2: 6,Holding,100,A-7", "500/400 250/150 ?100 ?100"),

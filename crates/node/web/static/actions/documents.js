@@ -160,7 +160,9 @@ function openDocumentDialog(kind, subject, { initialValues = {}, transfer, handl
   const trustlineFields = trustline_id ? [] : [{ name: "trustline_id", type: "trustline" }];
   const fields = [
     ...trustlineFields,
-    ...listFields(subject).filter(({ name }) => !transfer || name !== "number").map((field) => ({ ...field, value: initialValues[field.name] ?? field.value })),
+    ...listFields(subject)
+      .filter(({ name }) => !transfer || name !== "number")
+      .map((field) => ({ ...field, value: initialValues[field.name] ?? field.value })),
   ];
   const content = {
     title: trustline_id ? `${title}: ${formatFirm(subject)}` : title,
@@ -173,7 +175,16 @@ function openDocumentDialog(kind, subject, { initialValues = {}, transfer, handl
     const direction = kind === "dispute" ? subject.direction : undefined;
     const invoices = values.invoices?.split(/\s*\n\s*/);
     await issueDocument(
-      { kind, trustline_id, number: values.number ?? initialValues.number, ...values, direction, ...fixedValues, invoices, transfer },
+      {
+        kind,
+        trustline_id,
+        number: values.number ?? initialValues.number,
+        ...values,
+        direction,
+        ...fixedValues,
+        invoices,
+        transfer,
+      },
       handleIssued,
     );
   });

@@ -49,5 +49,10 @@ export function createHoldsView() {
   const buttons = /** @type {const} */ (["announcement", "dispute", "receivable_hold"]).map((kind) =>
     createDocumentButton(kind),
   );
-  return [createPageHeading("Holds", ...buttons, createPostedThroughButton()), ...createOutboxCards(), ...listTransferCards(), createHoldsCard()];
+  return [
+    createPageHeading("Holds", ...buttons, createPostedThroughButton()),
+    ...createOutboxCards(),
+    ...listTransferCards(),
+    createHoldsCard(),
+  ];
 }

@@ -43,7 +43,9 @@ function listTransferButtons({ id, trustline_id, peer_name, is_from_peer, resolu
   return [
     resolutions.includes("record") && createDocumentButton("payment", subject, { initialValues, transfer: id }),
     resolutions.includes("returned") &&
-      createFormButton("Returned", returnContent, (values) => resolveTransfer(id, { resolution: "returned", ...values })),
+      createFormButton("Returned", returnContent, (values) =>
+        resolveTransfer(id, { resolution: "returned", ...values }),
+      ),
     createFormButton("Dismiss", { title: "Dismiss", note: dismissalNote, submitLabel: "Confirm" }, () =>
       resolveTransfer(id, { resolution: "dismiss" }),
     ),

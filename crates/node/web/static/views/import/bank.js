@@ -45,7 +45,13 @@ function createDaysForm(proposedDay, { query, showPreview }) {
       value: String(query?.posted_through ?? proposedDay),
       hint: "The files have every row of all your bank accounts up to this day, and no skipped credit is a customer's payment.",
     },
-    { name: "from", type: "date", value: String(query?.from ?? ""), isOptional: true, hint: "Only if they start before their first row." },
+    {
+      name: "from",
+      type: "date",
+      value: String(query?.from ?? ""),
+      isOptional: true,
+      hint: "Only if they start before their first row.",
+    },
   ];
   return createForm(fields, "Confirm these days", async (values) => showPreview(values));
 }
@@ -70,7 +76,10 @@ function renderReports({ items: reports }, actions) {
       columns: COLUMNS,
       listSearchTexts: ({ counterparty, peer_name, reference }) => [counterparty, peer_name, reference],
       getCents: ({ amount }) => parseCents(amount ?? "0"),
-      actions: [createPostForm(label, actions), hasQuestions && createElement("a", { href: "#/holds" }, "Decide the unmatched rows")],
+      actions: [
+        createPostForm(label, actions),
+        hasQuestions && createElement("a", { href: "#/holds" }, "Decide the unmatched rows"),
+      ],
     }),
   ];
 }
