@@ -72,8 +72,8 @@ pub enum Operation {
         /// bilateral set-off needs both ends.
         through_sequence: u64,
     },
-    /// Frees the debt of an open cancelling reservation, which from then on counts only for the limits. Its `Settle`
-    /// may still commit. Only the sequencer proposes it.
+    /// Frees the debt or the provisional amount of an open reservation, which from then on counts only for the limits.
+    /// Its `Settle` may still commit. Only the sequencer proposes it.
     Unlock(LiftId),
 }
 

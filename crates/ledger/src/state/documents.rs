@@ -269,7 +269,8 @@ impl DocumentRules<'_> {
         Err(Rejection::Invalid(format!("announcement {:?} {cause}", key.number)))
     }
 
-    /// An announcement first finalizes its issuer's provisional amount, which a refusal must leave as it was.
+    /// An announcement, and without corrections any hold, first finalizes the debtor's provisional amount. A refusal must
+    /// leave that as it was.
     fn apply_hold(&mut self, amount: Amount, reason: HoldReason) -> Result<(), Rejection> {
         let (issuer, document, entry) = (self.issuer, self.document, self.entry);
         let (creditor, is_announcement) = (reason.get_creditor(issuer), reason == HoldReason::Payment);
@@ -279,17 +280,13 @@ impl DocumentRules<'_> {
             entry.rules == EntryRules::Version7 && (is_announcement || !self.state.allows_corrections());
         if competes_with_lifts && self.state.get_lifted_claims(debtor) > Amount::ZERO {
             let (state, history) = (&mut self.state.clone(), &mut Unobserved(self.history));
-            if is_announcement {
-                state.finalize_debt(debtor, true, entry, history);
-            }
+            state.finalize_debt(debtor, true, entry, history);
             let old_amount = state.items.clearable[creditor].get_amount();
             DocumentRules { state, history, issuer, document, entry }.add_hold(amount, reason)?;
             if state.items.clearable[creditor].get_amount() < old_amount.min(state.get_lifted_claims(debtor)) {
                 return Err(Rejection::Blocked);
             }
-            if is_announcement {
-                self.state.finalize_debt(debtor, true, entry, self.history);
-            }
+            self.state.finalize_debt(debtor, true, entry, self.history);
         }
         self.add_hold(amount, reason)
     }

@@ -67,6 +67,8 @@ pub(super) struct ReservedSums {
     pub locked: Amount,
     /// The part of `locked` that takes back its own provisional amount. The rest needs the other side's invoices.
     pub restored: Amount,
+    /// By how much the locked ones and the unlocked restores raise its debt. Documents leave that much of its limit.
+    pub exposure: Amount,
     unlocked: Amount,
     count: usize,
 }
@@ -119,6 +121,9 @@ impl TrustlineState {
         for reservation in self.reservations.iter().filter(|reservation| reservation.get_upstream() == upstream) {
             *(if reservation.is_unlocked { &mut sums.unlocked } else { &mut sums.locked }) +=
                 reservation.reserve.amount;
+            if !reservation.is_unlocked || reservation.reserve.direction == Direction::Restore {
+                sums.exposure += reservation.reserve.amount;
+            }
             sums.restored += reservation.restored.get_amount();
             sums.count += 1;
         }
@@ -201,12 +206,10 @@ impl TrustlineState {
     }
 
     pub(super) fn apply_unlock(&mut self, author: Side, lift_id: LiftId) -> Result<Applied, Rejection> {
-        let is_match = |open: &&mut Reservation| {
-            open.reserve.lift_id == lift_id && open.reserve.direction == Direction::Cancel && !open.is_unlocked
-        };
+        let is_match = |open: &&mut Reservation| open.reserve.lift_id == lift_id && !open.is_unlocked;
         let Some(reservation) = self.reservations.iter_mut().find(is_match).filter(|_| author == Side::Sequencer)
         else {
-            return Err(Rejection::Invalid("only the sequencer unlocks, and only a locked cancel".into()));
+            return Err(Rejection::Invalid("only the sequencer unlocks, and only a locked reservation".into()));
         };
         reservation.is_unlocked = true;
         self.provisional[reservation.get_upstream()].add(std::mem::take(&mut reservation.restored));

@@ -21,13 +21,13 @@ impl TrustlineState {
         if debtor == Side::Follower { self.over_limit.get_amount() } else { -self.over_limit.get_amount() }
     }
 
-    /// Raises the debt of `debtor`, unless an outcome of the locked reservations would then exceed the limit.
+    /// Raises the debt of `debtor`, unless an outcome of the locked reservations and the restores would then exceed the limit.
     pub(super) fn raise_debt(&mut self, debtor: Side, amount: Amount) -> Result<(), Rejection> {
         let (debt, limit) = (self.get_debt(debtor) + amount, self.get_limit(debtor));
         if debt - self.sum_reservations(debtor.get_opposite()).locked > limit {
             return Err(Rejection::OverLimit { debtor, limit, exposure: debt });
         }
-        if debt + self.sum_reservations(debtor).locked > limit {
+        if debt + self.sum_reservations(debtor).exposure > limit {
             return Err(Rejection::Blocked);
         }
         self.add_debt(debtor, amount);
@@ -57,7 +57,7 @@ impl TrustlineState {
             return Amount::ZERO;
         }
         let [sequencer_room, follower_room] = Side::ALL.map(|debtor| {
-            (self.get_limit(debtor) - self.get_debt(debtor) - self.sum_reservations(debtor).locked).max(Amount::ZERO)
+            (self.get_limit(debtor) - self.get_debt(debtor) - self.sum_reservations(debtor).exposure).max(Amount::ZERO)
         });
         self.over_limit.get_amount().clamp(-sequencer_room, follower_room)
     }

@@ -194,8 +194,8 @@ impl TrustlineState {
         let find_id = |number: &String| Some(find_invoice(history, hold.get_creditor(), number).ok()?.0.id);
         let Some(ids) = invoices.iter().map(find_id).collect::<Option<Vec<_>>>() else { return Amount::ZERO };
         let (mut state, entry, history) = (self.clone(), self.build_trial_entry(), &mut Unobserved(history));
-        if reason == HoldReason::Payment {
-            state.finalize_debt(issuer, true, &entry, history);
+        if reason == HoldReason::Payment || !self.allows_corrections() {
+            state.finalize_debt(hold.get_creditor().get_opposite(), true, &entry, history);
         }
         state.get_allocator(&entry, history).plan_hold(hold, Amount::MAX, &ids).amount
     }

@@ -194,9 +194,10 @@ fn build_operation(step: &Step, state: &TrustlineState, store: &Store, today: Da
     Operation::Document(Document { number, body })
 }
 
-/// Returns the highest debt of `debtor` over all outcomes of the locked reservations.
+/// Returns the highest debt of `debtor` over all outcomes of the locked reservations and the restores.
 fn get_exposure(state: &TrustlineState, debtor: Side) -> Amount {
-    let raising = state.reservations.iter().filter(|open| open.get_upstream() == debtor && !open.is_unlocked);
+    let is_counted = |open: &Reservation| !open.is_unlocked || open.reserve.direction == Direction::Restore;
+    let raising = state.reservations.iter().filter(|open| open.get_upstream() == debtor && is_counted(open));
     state.get_debt(debtor) + raising.map(|open| open.reserve.amount).sum()
 }
 

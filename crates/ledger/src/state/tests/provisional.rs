@@ -144,6 +144,27 @@ fn without_corrections_lifts_are_final_at_once() {
 }
 
 #[test]
+fn without_corrections_a_dispute_finalizes_because_it_would_delay_the_due_set_off() {
+    let mut log = create_log();
+    log.issue_valid(BUYER, DocumentBody::Amend(vec![Setting::Corrections(false)]));
+    log.issue_valid(BUYER, build_hold(500, HoldReason::Dispute, &["B"]));
+    assert_eq!((log.get_debt(), get_provisional(&log), log.list_remainders(["A", "B"])), ([300, 0], [0; 2], [0, 300]));
+}
+
+#[test]
+fn unlocked_restore_delays_no_cut_off_and_keeps_its_part_of_the_limit() {
+    let mut log = create_log();
+    log.reserve_lift(BUYER, 1, Restore, 600).unwrap();
+    log.append_entry(SELLER, Operation::Unlock(Secret([1; 32]).get_lift_id())).unwrap();
+    log.issue_valid(BUYER, build_hold(300, HoldReason::Payment, &["B"]));
+    assert_eq!((get_provisional(&log), log.list_remainders(["A", "B"])), ([0; 2], [0, 300]));
+    assert_eq!(log.issue_invoice(SELLER, "C", 101), Err(Rejection::Blocked));
+    log.import_invoice("C", 150, 90, true).unwrap();
+    log.settle_lift(1, true);
+    assert_eq!((log.get_debt()[0], log.replay.state.get_over_limit_amount(BUYER)), (1000, Amount(50)));
+}
+
+#[test]
 fn unlocked_cancel_delays_no_document_and_commits_within_the_limit() {
     let mut log = create_log();
     log.reserve_lift(SELLER, 1, Cancel, 300).unwrap();
