@@ -65,8 +65,9 @@ pub const MIN_RELEASE_PERIOD: Duration = Duration::from_secs(30);
 pub const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// A longer pause of the node, or a longer wait for the reach, explains the expiry of all walks that were open during it.
 pub const MAX_WALK_DELAY: Duration = Duration::from_secs(15);
-/// A link leaves the plan once it has been a dead end for one to two times this long, after all honest reasons have ended.
-pub const DEAD_END_TIMEOUT: Duration = Duration::from_secs(40);
+/// A link leaves the plan once it has been a dead end for 1 to 1.5 times this long, after all honest reasons have ended. A
+/// lost claim causes dead ends too, and must time out first.
+pub const DEAD_END_TIMEOUT: Duration = Duration::from_secs(60);
 /// A link leaves the plan for this time, which doubles with each exclusion up to this many times. A commit halves it.
 pub const EXCLUSION_TIME: Duration = Duration::from_secs(60);
 pub const MAX_EXCLUSION_DOUBLING_COUNT: u32 = 6;

@@ -38,6 +38,10 @@ impl Backoff {
         retry.map_or(Duration::ZERO, |(_, claim_duration)| claim_duration)
     }
 
+    pub fn has_failed_recently(&self, now: Time, link: LinkId) -> bool {
+        self.failures.get(&link).is_some_and(|failures| now - failures.retry_at <= MAX_WAIT)
+    }
+
     pub fn poll_timeout(&self) -> Option<Time> {
         self.retries.first().into_iter().chain(self.exclusions.first()).map(|&(time, _)| time).min()
     }

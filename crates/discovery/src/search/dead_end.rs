@@ -23,7 +23,7 @@ impl DeadEnds {
     /// Sets a deadline for `link` unless it has one. It is random, so that the links of one path do not all leave the plan.
     fn add_link(&mut self, context: &mut Context, link: LinkId) {
         self.deadlines.entry(link).or_insert_with(|| {
-            let timeout = DEAD_END_TIMEOUT.mul_f64(context.random.random_range(1.0..2.0));
+            let timeout = DEAD_END_TIMEOUT.mul_f64(context.random.random_range(1.0..1.5));
             let deadline = context.now.max(get_honest_end(context)) + timeout;
             self.timers.insert((deadline, link));
             deadline
@@ -51,7 +51,8 @@ impl Search {
     pub(super) fn expire_dead_ends(&mut self, context: &mut Context) {
         while let Some(&(_, link)) = self.dead_ends.timers.first().filter(|(deadline, _)| *deadline <= context.now) {
             self.dead_ends.remove_link(link);
-            if !self.links.get_state(link).is_dead_end() {
+            // A loop whose lifts fail has dead ends until its next attempt.
+            if !self.links.get_state(link).is_dead_end() || self.backoff.has_failed_recently(context.now, link) {
                 continue;
             }
             match context.now < get_honest_end(context) + DEAD_END_TIMEOUT {

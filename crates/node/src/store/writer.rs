@@ -8,6 +8,7 @@ use rusqlite::Connection;
 use rusqlite::config::DbConfig;
 use sinbrook_protocol::recovery::LOCATOR_KEY;
 use sinbrook_protocol::storage::{Archive, StoredState, Write, WriteBatch};
+use tempfile::NamedTempFile;
 
 use super::log::{Log, read_log};
 use super::paths::{check_link, sync_database_directory};
@@ -52,7 +53,7 @@ pub struct Store {
     commit_count: usize,
     /// A commit has failed, so the files may differ from what `log` and `connection` remember.
     has_failed: bool,
-    copies_locator: bool,
+    is_dialable: bool,
     _directory_lock: File,
 }
 
@@ -101,16 +102,16 @@ impl Store {
             write_count: 0,
             commit_count: 0,
             has_failed: false,
-            copies_locator: false,
+            is_dialable: true,
             _directory_lock: directory_lock,
         })
     }
 
     /// Keeps the addresses of the holders beside the ledger too. A node that nobody can dial needs them after its loss.
     pub(crate) fn start_locator_copy(&mut self) -> Result<(), StoreError> {
-        self.copies_locator = true;
+        self.is_dialable = false;
         let records = self.open_reader()?.read_prefix(LOCATOR_KEY)?;
-        records.iter().for_each(|record| locator::update_copy(&self.data_directory, record));
+        records.iter().for_each(|record| locator::update_copy(&self.data_directory, record, self.is_dialable));
         Ok(())
     }
 
@@ -132,9 +133,9 @@ impl Store {
     /// Writes `batch` as one transaction, and returns when it is durable. After an error the process must stop.
     pub fn commit(&mut self, batch: WriteBatch) -> Result<(), StoreError> {
         self.has_failed = true;
-        for write in batch.writes.iter().filter(|_| self.copies_locator) {
+        for write in &batch.writes {
             if let Write::Record(record) = write {
-                locator::update_copy(&self.data_directory, record);
+                locator::update_copy(&self.data_directory, record, self.is_dialable);
             }
         }
         if !self.log.append_batch(&batch)? {
@@ -204,9 +205,10 @@ impl Drop for Store {
 /// Creates the ledger of a new firm in `data_directory`, whose node then knows that it has lost nothing. The caller must
 /// sync the directory.
 pub(crate) fn create_new_ledger(data_directory: &Path) -> Result<(), StoreError> {
-    let path = data_directory.join(LEDGER_FILE_NAME);
-    schema::mark_as_new(&open_private_database(&path)?)?;
-    Ok(File::open(path)?.sync_all()?)
+    let file = NamedTempFile::new_in(data_directory)?;
+    schema::mark_as_new(&Connection::open(file.path())?)?;
+    file.as_file().sync_all()?;
+    Ok(file.persist(data_directory.join(LEDGER_FILE_NAME)).map(drop).map_err(|error| error.error)?)
 }
 
 /// Opens a database, which it creates so that only its owner can read it.

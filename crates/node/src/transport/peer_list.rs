@@ -1,7 +1,6 @@
 //! The addresses of each peer and its current outage, as records of the ledger. Both are hints, so no write is synced.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::recovery::ADDRESS_SECTION;
@@ -12,8 +11,6 @@ use crate::address::{AddressAnnouncement, validate_dial_address};
 use crate::store::{Reader, StoreError};
 
 const OUTAGE_PREFIX: &str = "local/outage/";
-/// After a crash, the node counts as running until its next start if that is this soon after the last change.
-const MAX_CRASH_INTERVAL: Duration = Duration::from_secs(120);
 
 /// What a node keeps about one peer across restarts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,16 +25,9 @@ pub struct PeerRecord {
     /// The start of the current outage. It changes often, so it is no part of the recovery record.
     #[serde(skip)]
     pub disconnected_at: Option<Time>,
-    /// The part of that outage in which this node was stopped.
-    #[serde(skip)]
-    pub stopped_duration: Duration,
 }
 
 impl PeerRecord {
-    fn get_outage(&self) -> (Option<Time>, Duration) {
-        (self.disconnected_at, self.stopped_duration)
-    }
-
     fn has_same_addresses(&self, other: &Self) -> bool {
         (&self.given_address, &self.announcement, &self.former_addresses)
             == (&other.given_address, &other.announcement, &other.former_addresses)
@@ -55,9 +45,6 @@ pub struct PeerList {
     records: BTreeMap<PublicKey, PeerRecord>,
     changed_addresses: BTreeSet<PublicKey>,
     changed_outages: BTreeSet<PublicKey>,
-    /// The last change of an outage before this run, at which the node was running. [`Self::start_run`] moves it to the
-    /// end of a stop that `stopped_duration` covers.
-    earlier_change_time: Option<Time>,
 }
 
 impl PeerList {
@@ -70,13 +57,11 @@ impl PeerList {
         Ok(list)
     }
 
-    fn load_outage(&mut self, Record { key, stamp, value }: Record) {
+    fn load_outage(&mut self, Record { key, value, .. }: Record) {
         if let (Ok(peer_key), Some(Ok(outage))) =
             (key[OUTAGE_PREFIX.len()..].parse(), value.as_deref().map(wire::decode))
         {
-            let record = self.records.entry(peer_key).or_default();
-            (record.disconnected_at, record.stopped_duration) = outage;
-            self.earlier_change_time = self.earlier_change_time.max(Some(stamp));
+            self.records.entry(peer_key).or_default().disconnected_at = outage;
         }
     }
 
@@ -87,25 +72,6 @@ impl PeerList {
             (own.given_address, own.announcement, own.former_addresses) =
                 (record.given_address, record.announcement, record.former_addresses);
         }
-    }
-
-    /// Takes the node's start at `now`, and adds the time for which it was stopped to each outage.
-    pub fn start_run(&mut self, now: Time) {
-        let Some(change_time) = self.earlier_change_time else { return };
-        let has_crashed = self.records.values().any(|record| record.disconnected_at.is_none());
-        if !has_crashed || now - change_time > MAX_CRASH_INTERVAL {
-            for (&peer_key, record) in self.records.iter_mut().filter(|(_, record)| record.disconnected_at.is_some()) {
-                record.stopped_duration = record.stopped_duration.saturating_add(now - change_time);
-                self.changed_outages.insert(peer_key);
-            }
-            self.earlier_change_time = Some(now.max(change_time));
-        }
-    }
-
-    /// Returns for how long earlier runs have seen the outage of `peer_key`.
-    pub fn find_outage_duration(&self, peer_key: PublicKey) -> Option<Duration> {
-        let record = self.records.get(&peer_key)?;
-        Some((self.earlier_change_time? - record.disconnected_at?).saturating_sub(record.stopped_duration))
     }
 
     /// Returns the record of each peer.
@@ -119,7 +85,7 @@ impl PeerList {
         let old_record = record.clone();
         change(record);
         self.changed_addresses.extend((!record.has_same_addresses(&old_record)).then_some(peer_key));
-        self.changed_outages.extend((record.get_outage() != old_record.get_outage()).then_some(peer_key));
+        self.changed_outages.extend((record.disconnected_at != old_record.disconnected_at).then_some(peer_key));
         old_record
     }
 
@@ -128,7 +94,7 @@ impl PeerList {
         let addresses = std::mem::take(&mut self.changed_addresses).into_iter();
         let outages = std::mem::take(&mut self.changed_outages).into_iter();
         let encode_outage =
-            |key| (format!("{OUTAGE_PREFIX}{key}"), Some(wire::encode(&self.records[&key].get_outage())));
+            |key| (format!("{OUTAGE_PREFIX}{key}"), Some(wire::encode(&self.records[&key].disconnected_at)));
         let changes = addresses.map(|key| self.records[&key].encode_addresses(key)).chain(outages.map(encode_outage));
         changes.map(|(key, value)| Record { key, stamp: read_clock(), value }).collect()
     }
@@ -154,32 +120,6 @@ pub(crate) fn convert_peer_list(text: &str) -> Vec<(String, Option<Vec<u8>>)> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn outage_counts_only_the_time_in_which_the_node_may_have_been_running() {
-        let [absent, other] = [[1; 32], [2; 32]].map(PublicKey);
-        let mut stored_records = BTreeMap::<String, Record>::new();
-        // Returns the seconds of the outage that a run finds at its start. Without `stopped_at`, the run crashes.
-        let mut run_node = |started_at: u64, stopped_at: Option<u64>| {
-            let to_time = |seconds| Time::default() + Duration::from_secs(seconds);
-            let mut list = PeerList::default();
-            stored_records.values().for_each(|record| list.load_outage(record.clone()));
-            list.start_run(to_time(started_at));
-            let duration = list.find_outage_duration(absent);
-            list.update_record(absent, |record| _ = record.disconnected_at.get_or_insert(to_time(started_at)));
-            list.update_record(other, |record| record.disconnected_at = Some(to_time(started_at)));
-            list.update_record(other, |record| record.disconnected_at = stopped_at.map(to_time));
-            let changes = list.take_changes(|| to_time(stopped_at.unwrap_or(started_at)));
-            stored_records.extend(changes.into_iter().map(|record| (record.key.clone(), record)));
-            duration.map(|duration| duration.as_secs())
-        };
-        assert_eq!(run_node(1_000, Some(1_001)), None);
-        assert_eq!(run_node(50_000, Some(50_003)), Some(1));
-        assert_eq!(run_node(50_010, None), Some(4), "bug 536");
-        assert_eq!(run_node(50_070, None), Some(4));
-        assert_eq!(run_node(90_000, None), Some(64));
-        assert_eq!(run_node(90_001, None), Some(64));
-    }
 
     #[test]
     fn converts_format_1_and_skips_a_torn_line() {

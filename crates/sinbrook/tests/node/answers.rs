@@ -8,7 +8,7 @@ use sinbrook_protocol::{Amount, TrustlineId};
 
 use crate::documents::Firms;
 use crate::format::{extract_archive, load_node, start_nodes};
-use crate::recovery::{has_attention_item, list_invoice_numbers, put_ledger, take_ledger};
+use crate::recovery::{has_attention_item, list_invoice_numbers, put_ledger, store_record, take_ledger};
 use crate::support::{TestNode, create_pair, get_error, launch_pair, open_trustline, wait_for_agreement, wait_until};
 
 /// Posts `items` as one batch to `path`, and returns the effect or the error code of each.
@@ -81,6 +81,7 @@ pub fn restore_backup(node: &mut TestNode, path: &str) {
     node.stop(Signal::TERM);
     fs::remove_dir_all(&node.data_directory).unwrap();
     node.run_json(&["restore", path]);
+    node.reload_files();
 }
 
 pub fn write_backup(node: &TestNode) -> String {
@@ -310,7 +311,7 @@ fn old_ledger_does_not_send_a_refused_document_although_the_log_has_not_grown_be
 }
 
 /// Returns the refused numbers after an old ledger has got a saved payment again, and before that its row of `value_date`.
-fn list_refusals_of_retry(value_date: &str, is_transfer_store_lost: bool) -> Value {
+fn list_refusals_of_retry(value_date: &str) -> Value {
     let Firms { mill, bakery, trustline } = &mut Firms::launch();
     mill.stop(Signal::TERM);
     let old_ledger = take_ledger(mill);
@@ -322,9 +323,6 @@ fn list_refusals_of_retry(value_date: &str, is_transfer_store_lost: bool) -> Val
     stop_peer(mill, bakery);
     mill.stop(Signal::TERM);
     put_ledger(&old_ledger);
-    if is_transfer_store_lost {
-        fs::remove_file(mill.data_directory.join("transfers.sqlite")).unwrap();
-    }
     mill.start();
     let statement = format!("value_date,counterparty,amount,reference\n{value_date},Bakery,50.00,Thank you\n");
     mill.client.post_bytes::<Value>("/v1/bank-statements", &[], statement.as_bytes()).unwrap();
@@ -335,17 +333,10 @@ fn list_refusals_of_retry(value_date: &str, is_transfer_store_lost: bool) -> Val
 }
 
 #[test]
-fn lists_neither_the_retry_of_a_saved_payment_nor_the_hold_of_its_row_as_refused() {
+fn lists_neither_the_retry_of_a_saved_payment_nor_the_pending_credit_of_its_row_as_refused() {
     for value_date in ["2020-01-06", &jiff::Timestamp::now().strftime("%F").to_string()] {
-        assert_eq!(list_refusals_of_retry(value_date, false), json!([]), "{value_date}");
+        assert_eq!(list_refusals_of_retry(value_date), json!([]), "{value_date}");
     }
-}
-
-#[test]
-#[should_panic(expected = "bug 113")]
-fn retry_of_a_saved_payment_is_not_refused_although_a_statement_gives_it_more_defaults() {
-    let refusals = list_refusals_of_retry(&jiff::Timestamp::now().strftime("%F").to_string(), true);
-    assert!(refusals == json!([]), "bug 113: {refusals} is listed as refused");
 }
 
 #[test]
@@ -396,15 +387,16 @@ fn lost_ledger_lists_no_refusal_of_a_saved_opening() {
     bakery.run_json(&["accept", invitation.as_str().unwrap(), "--yes"]);
     let trustline = TrustlineId::from_keys(mill.public_key, bakery.public_key);
     wait_for_agreement(&mill, &bakery, trustline);
+    store_record(&mill);
     stop_peer(&mill, &mut bakery);
     mill.stop(Signal::TERM);
     take_ledger(&mill);
     mill.config.name = "Mill Limited".into();
     mill.config.save(&mill.data_directory).unwrap();
     mill.start();
-    wait_until("the opening is queued again", || mill.get_status().pending_count == 1);
     bakery.start();
-    wait_until("the outbox is empty", || mill.get_status().pending_count == 0);
+    wait_until("the new name is saved", || bakery.get_trustline(trustline).unwrap().peer_name == "Mill Limited");
+    wait_for_agreement(&mill, &bakery, trustline);
     assert_eq!(list_field(&mill, "/v1/refusals", "kind"), json!([]));
 }
 

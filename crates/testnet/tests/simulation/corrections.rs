@@ -6,12 +6,15 @@ use std::time::Duration;
 use rand::rngs::Xoshiro256PlusPlus as Random;
 use rand::{RngExt, SeedableRng};
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason};
-use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Simulation, build_invoice};
+use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason, Setting};
+use sinbrook_testnet::generate::{GenerateOptions, Shape, generate_workload};
+use sinbrook_testnet::report::compute_percent;
+use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Options, Simulation, build_invoice, load_workload};
 
 use crate::debt_graph::*;
-use crate::invariants::REST_TIMEOUT;
-use crate::support::{DEBT, MINUTE, SECOND, SimulationExt};
+use crate::invariants::{REST_TIMEOUT, compute_optimum};
+use crate::support::{DEBT, MINUTE, SAVED, SECOND, SimulationExt};
+use crate::workloads::build_options;
 
 const LOOPBACK: Duration = Duration::from_micros(200);
 const LINK_DELAY: Duration = Duration::from_millis(10);
@@ -352,5 +355,60 @@ fn backlog_of_a_medium_network_keeps_its_long_loop() {
         debts.into_iter().for_each(|(edge, units)| post_invoice(&mut simulation, edge, Amount(units * DEBT.0)));
         simulation.switch_clearing(true);
         simulation
+    });
+}
+
+#[test]
+fn half_of_the_firms_keep_restarting_and_do_not_stop_the_others() {
+    assert_scores(&[100], 3, |firm_count, seed| {
+        let workload = generate_workload(&GenerateOptions { seed, ..build_options(Shape::Uniform, firm_count) }).unwrap();
+        let mut simulation = load_workload(&workload, Options { seed, ..Options::default() }).unwrap();
+        let stable_ends = workload.trustlines.iter().map(|line| line.firms.map(|firm| firm as u32));
+        let stable_ends = Vec::from_iter(stable_ends.map(|firms| firms.iter().all(|firm| firm % 2 == 0).then_some(firms)));
+        let compute_stable_optimum = |simulation: &Simulation| {
+            let get_debt = |ends: &Option<[u32; 2]>| ends.map_or(Amount::ZERO, |[firm, peer]| simulation.get_debt(firm, peer));
+            workload.compute_optimum(&Vec::from_iter(stable_ends.iter().map(get_debt)))
+        };
+        let (optimum, mut random) = (compute_stable_optimum(&simulation), Random::seed_from_u64(seed));
+        for (firm, index) in (1..firm_count as u32).step_by(2).flat_map(|firm| (0..5).map(move |index| (firm, index))) {
+            let start = simulation.get_time() + (150 * index + random.random_range(0..75)) * SECOND;
+            simulation.add_fault(Fault { start, duration: 70 * SECOND, kind: KILL(firm) });
+        }
+        simulation.switch_clearing(true);
+        simulation.run_for(REST_TIMEOUT);
+        100.0 - compute_percent(compute_stable_optimum(&simulation), optimum)
+    });
+}
+
+/// Makes `firm` switch corrections off on its trustline with `peer`.
+fn switch_corrections_off(simulation: &mut Simulation, firm: u32, peer: u32) {
+    let body = DocumentBody::Amend(vec![Setting::Corrections(false)]);
+    assert_eq!(simulation.post_document(firm, peer, Document { number: "final".into(), body }), SAVED);
+}
+
+#[test]
+fn final_amount_is_not_restored_and_the_network_falls_silent() {
+    for is_switched_off in [false, true] {
+        let mut simulation = build_ring_with_shortcut(0, 0, (5, 6));
+        match is_switched_off {
+            true => switch_corrections_off(&mut simulation, 2, 0),
+            false => _ = simulation.post_document(2, 0, Document { number: "final".into(), body: DocumentBody::Finalize }),
+        }
+        post_invoice(&mut simulation, (5, 6), DEBT);
+        assert_eq!(simulation.assert_promises(&[]).total_debt, Amount(6 * DEBT.0), "is_switched_off {is_switched_off}");
+    }
+}
+
+#[test]
+fn backlog_clears_if_some_or_all_trustlines_have_no_corrections() {
+    assert_min_scores(98.0, &[1, 2, 10], 2, |step, seed| {
+        let workload = generate_workload(&GenerateOptions { seed, ..build_options(Shape::Uniform, 150) }).unwrap();
+        let mut simulation = load_workload(&workload, Options { seed, ..Options::default() }).unwrap();
+        for trustline in workload.trustlines.iter().step_by(step) {
+            switch_corrections_off(&mut simulation, trustline.firms[0] as u32, trustline.firms[1] as u32);
+        }
+        let (debt_before, optimum) = (simulation.get_total_debt(), compute_optimum(&mut simulation));
+        simulation.switch_clearing(true);
+        compute_percent(debt_before - simulation.assert_promises(&[]).total_debt, optimum)
     });
 }

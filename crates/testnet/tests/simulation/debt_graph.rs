@@ -12,7 +12,7 @@ use sinbrook_testnet::report::compute_percent;
 use sinbrook_testnet::simulator::{Options, Simulation, build_invoice};
 
 use crate::invariants::{REST_TIMEOUT, compute_optimum, has_resolved_all};
-use crate::support::{DEBT, SAVED, SimulationExt};
+use crate::support::{DEBT, SAVED, SimulationExt, is_refusal};
 
 /// A debtor and its creditor.
 pub type Edge = (u32, u32);
@@ -68,7 +68,7 @@ pub fn measure_hindsight(simulation: &mut Simulation) -> f64 {
     assert!(has_resolved_all(simulation));
     let mut sums: BTreeMap<Edge, Amount> = BTreeMap::new();
     for creditor in 0..simulation.get_firm_count() {
-        for submission in simulation.get_submissions(creditor).iter().filter(|submission| submission.reply == SAVED) {
+        for submission in simulation.get_submissions(creditor).iter().filter(|submission| !is_refusal(&submission.reply)) {
             if let DocumentBody::Invoice { amount, .. } = submission.document.body {
                 *sums.entry((submission.peer, creditor)).or_default() += amount;
                 *sums.entry((creditor, submission.peer)).or_default() -= amount;

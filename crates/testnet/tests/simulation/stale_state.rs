@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::discovery::ClearingState;
 use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason, Side};
 use sinbrook_testnet::simulator::{CrashKind, Direction, Fault, FaultKind, Simulation};
 
@@ -20,15 +19,6 @@ fn add_restarts(simulation: &mut Simulation, firm: u32, interval: Duration, rest
     for index in 0..restart_count {
         let (start, kind) = (simulation.get_time() + interval * index, FaultKind::Crash(firm, CrashKind::Kill));
         simulation.add_fault(Fault { start, duration: SECOND / 10, kind });
-    }
-}
-
-/// Returns the time from now until the batch that the debtor of `edge` expects for its new debt.
-fn get_batch_delay(simulation: &Simulation, (debtor, creditor): Edge) -> Duration {
-    let (now, link) = (simulation.get_time(), simulation.get_link(debtor, creditor).unwrap());
-    match simulation.get_node(debtor).unwrap().get_discovery().get_clearing_state(now, link) {
-        ClearingState::Deferred { batch_time } => batch_time - now,
-        state => panic!("the debt is not deferred: {state:?}"),
     }
 }
 
@@ -150,15 +140,15 @@ fn restarts_do_not_count_as_further_firms() {
     simulation.run_for(301 * HOUR);
     post_invoice(&mut simulation, TRIANGLE[1], DEBT);
     simulation.run_for(REST_TIMEOUT);
-    // The period of a large network would grow to a minute.
-    for _ in 0..20 {
-        post_invoice(&mut simulation, (2, 4), Amount(2 * DEBT.0));
+    post_invoice(&mut simulation, TRIANGLE[2], DEBT);
+    // Each of these reverses a debt. In a large network, they would raise the period to a minute.
+    for edge in [(2, 4), (4, 2)].repeat(20) {
+        post_invoice(&mut simulation, edge, Amount(2 * DEBT.0));
         simulation.run_for(SECOND);
     }
-    post_invoice(&mut simulation, (2, 3), Amount(2 * DEBT.0));
-    simulation.run_for(SECOND / 10);
-    let batch_delay = get_batch_delay(&simulation, (2, 3));
-    assert!(batch_delay <= 2 * SECOND, "batch_delay is {batch_delay:?}");
+    post_invoice(&mut simulation, TRIANGLE[0], DEBT);
+    simulation.run_for(5 * SECOND);
+    assert_eq!(simulation.get_debt(0, 1), Amount::ZERO);
 }
 
 #[test]

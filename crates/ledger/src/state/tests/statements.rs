@@ -64,10 +64,16 @@ fn credit_of_the_books_is_never_set_off() {
     let mut log = create_books_log();
     log.issue_statement(StatementHeader { credit: Amount(70), ..build_header(96) }, &[]).unwrap();
     assert_eq!((log.get_debt()[0], log.replay.state.get_liftable_amount(SELLER)), (-70, Amount::ZERO));
+}
+
+#[test]
+fn file_through_the_same_day_frees_neither_a_credit_nor_an_omitted_invoice() {
+    let mut log = create_books_log();
+    log.issue_statement(StatementHeader { credit: Amount(70), ..build_header(96) }, &[("B", 500)]).unwrap();
     log.import_invoice("C", 100, 90, true).unwrap();
-    for (day, clearable) in [(96, 30), (97, 100)] {
-        log.issue_statement(build_header(day), &[("C", 100)]).unwrap();
-        assert_eq!(log.get_debt(), [100, clearable]);
+    for (day, clearable) in [(96, 430), (97, 600)] {
+        log.issue_statement(build_header(day), &[("B", 500), ("C", 100)]).unwrap();
+        assert_eq!(log.get_debt(), [600, clearable]);
     }
 }
 
@@ -250,4 +256,15 @@ fn large_statement_takes_effect_with_its_last_part_and_repeats_as_a_difference()
     }
     rows[1].invoice = "inv 00".into();
     assert!(Statement::build_documents("two spellings", build_header(96), rows).is_err());
+}
+
+#[test]
+fn side_that_has_scanned_too_many_rows_waits_for_the_next_day() {
+    let mut log = create_books_log();
+    log.replay.state.parties[SELLER].count_scanned_rows(9_999_995, Date(100));
+    let results = [100, 100, 101].map(|day| {
+        log.set_day(day);
+        log.issue_statement(build_header(day), &[("A", 400), ("B", 500)]).is_ok()
+    });
+    assert_eq!(results, [true, false, true]);
 }

@@ -39,7 +39,7 @@ import { createHoldsCard } from "./holds.js";
 import { createOutboxCards } from "./outbox.js";
 import { createTrustlineReports } from "./reports.js";
 import { createNoticesCard } from "./set-offs.js";
-import { createTransfersCard } from "./transfers.js";
+import { listTransferCards } from "./transfers.js";
 import { describeClearingState, listTrustlineBadges } from "./trustlines.js";
 
 /** @import { Trustline, TrustlineSide } from "#api" */
@@ -125,10 +125,10 @@ function renderSummary(trustline) {
 function createSetOffTermsCard(trustline) {
   const { id, clearing, reserved, set_off, own, peer } = trustline;
   const describeSide = (/** @type {TrustlineSide} */ side) =>
-    `${describeSetOffTerms(side.set_off)}. ${side.consent ? `Consent recorded on ${formatTime(side.consent.accepted_at)}` : "No consent recorded"}`;
+    `${describeSetOffTerms(side.set_off, side.corrections)}. ${side.consent ? `Consent recorded on ${formatTime(side.consent.accepted_at)}` : "No consent recorded"}`;
   const debtor = trustline.balance.startsWith("-") ? own : peer;
   const facts = createFacts({
-    "In force": describeSetOffTerms(set_off),
+    "In force": describeSetOffTerms(set_off, trustline.corrections),
     Yours: describeSide(own),
     Theirs: describeSide(peer),
     "Can be set off now": formatAmount(clearing.amount),
@@ -177,7 +177,7 @@ export function createTrustlineView(id) {
     createLiveRegion(load, renderSummary),
     createLiveRegion(load, listAccountCards),
     ...createOutboxCards(id),
-    createTransfersCard(id),
+    ...listTransferCards(id),
     createHoldsCard(id),
     createDocumentsCard(id),
     createLiveRegion(load, (trustline) => [
