@@ -85,7 +85,7 @@ impl Estimator {
     pub fn compute_thresholds(&self) -> (Amount, Amount) {
         let median = self.get_estimates().median.map_or(0.0, |median| median.get_max_amount().0 as f64);
         let reduction = (2.0 * self.near_limit_share / NEAR_LIMIT_SHARE - 1.0).clamp(0.0, 1.0);
-        let scale = |reduction: f64| Amount((median * crate::tune!(SHARE, SMALL_AMOUNT_SHARE) * (1.0 - reduction)) as i64);
-        (scale(reduction), Amount((scale(reduction * MAX_STOP_REDUCTION).0 as f64 * crate::tune!(STOP, 1.0)) as i64))
+        let scale = |reduction: f64| Amount((median * SMALL_AMOUNT_SHARE * (1.0 - reduction)) as i64);
+        (scale(reduction), scale(reduction * MAX_STOP_REDUCTION))
     }
 }

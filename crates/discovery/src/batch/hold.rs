@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use sinbrook_ledger::{Amount, Time};
 
-use crate::config::*;
-
 /// The thresholds of the last batch.
 #[derive(Debug, Default)]
 pub struct Hold {
@@ -13,6 +11,8 @@ pub struct Hold {
     pub min_amount: Amount,
     pub max_stopped_excess: Amount,
     pub end: Time,
+    /// The same for the last batch that was not full.
+    pub partial_end: Time,
     /// After the hold, `min_amount` halves at this interval, so that large loops go first.
     pub half_life: Duration,
 }

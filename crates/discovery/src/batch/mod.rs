@@ -143,7 +143,7 @@ impl BatchScheduler {
             context.delay_walks(Duration::MAX);
         }
         if self.get_start_time(context).is_some_and(|time| time <= now) {
-            let is_full = self.full_started_at.is_some_and(|time| time + Duration::from_secs(crate::tune!(FULL, 4000)) <= now);
+            let is_full = self.full_started_at.is_some_and(|time| time + FULL_BATCH_INTERVAL <= now);
             let (id, kind) = (context.random.random(), if is_full { BatchKind::Full } else { BatchKind::Partial });
             self.start_batch(context, None, Batch { id, kind, ..Batch::default() });
         }
@@ -200,12 +200,15 @@ impl BatchScheduler {
         let is_full = self.full_started_at >= Some(started_at);
         let hold = &mut context.hold;
         (hold.min_amount, hold.max_stopped_excess) = self.estimator.compute_thresholds();
-        hold.end = started_at + if is_full { Duration::ZERO } else { HOLD_TIME.mul_f64(context.period_scale) };
+        if !is_full {
+            hold.partial_end = started_at + HOLD_TIME.mul_f64(context.period_scale);
+        }
+        hold.end = if is_full { started_at } else { hold.partial_end };
         hold.half_life = Duration::from_millis(HOLD_HALF_LIFE.mul_f64(context.period_scale).as_millis() as u64);
     }
 }
 
 /// Limits `period` to the range for the size of the network. A batch costs little in a small one.
 fn clamp_period(context: &Context, period: Duration) -> Duration {
-    period.clamp(MIN_PERIOD, if context.planner.is_small_network() { MAX_FULL_PERIOD } else { MAX_PERIOD.mul_f64(crate::tune!(PER, 1.0)) })
+    period.clamp(MIN_PERIOD, if context.planner.is_small_network() { MAX_FULL_PERIOD } else { MAX_PERIOD })
 }

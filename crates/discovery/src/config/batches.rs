@@ -24,7 +24,7 @@ pub const IDLE_TIMES: Range<Duration> = Duration::from_secs(200)..Duration::from
 pub const IDLE_NODE_COUNT: u8 = 64;
 pub const IDLE_BATCH_DURATION: Duration = Duration::from_secs(400);
 /// An amount is *small* below this share of the median invoice.
-pub const SMALL_AMOUNT_SHARE: f64 = 0.4;
+pub const SMALL_AMOUNT_SHARE: f64 = 0.5;
 /// The number of its last documents from which a node computes its median and its share of invoices near their limits.
 pub const SAMPLE_COUNT: usize = 15;
 /// The most by which those documents, or one neighbour, move the estimated median in a batch: a quarter of a doubling.

@@ -6,9 +6,13 @@ use std::time::Duration;
 pub const MAX_WAIT: Duration = Duration::from_secs(400);
 /// Walks wait for this time after an admission of debt.
 pub const WALK_DELAY_HOPS: u32 = 48;
+/// On a link without corrections, they wait for the sum of these times after its plan has grown. That covers two short periods.
+pub const FINAL_LINK_DELAY: Duration = Duration::from_secs(4);
+pub const FINAL_LINK_DELAY_HOPS: u32 = 256;
 /// A node with a plan starts a walk within this time, unless another walk passes. Each of its walks doubles that time,
-/// up to the maximum, until its plan grows. The first time shrinks with the period of batches.
+/// up to the maximum, until its plan grows. The first time shrinks with the step and the period, down to the second.
 pub const WALK_INTERVAL_HOPS: u32 = 8000;
+pub const MIN_WALK_INTERVAL_HOPS: u32 = 64;
 pub const MAX_WALK_INTERVAL: Duration = Duration::from_secs(120);
 /// The first delay is a random fraction of that time to this power, so many walks start as soon as the plan is ready.
 pub const FIRST_WALK_EXPONENT: f64 = 1.75;
@@ -51,9 +55,13 @@ pub const MAX_CLAIM_EXPIRY_STAGGER: Duration = Duration::from_millis(2500);
 /// A link whose lift fails again is suspended for at most twice as long as before, plus this time.
 pub const SUSPENSION_INCREMENT: Duration = Duration::from_secs(10);
 /// On a link whose last suspension exceeded the first time, a claim counts as taking the second. Its lift thus has a reveal
-/// timeout of 12 s from the third failure on, and of 40 s from about the fifth.
-pub const RETRY_CLAIM_DURATIONS: [(Duration, Duration); 2] =
-    [(SUSPENSION_INCREMENT, Duration::from_secs(3)), (Duration::from_secs(60), Duration::from_secs(10))];
+/// timeout of 12 s from the third failure on, of 40 s from about the fourth, and then of 100 s.
+pub const RETRY_CLAIM_DURATIONS: [(Duration, Duration); 3] = [
+    (SUSPENSION_INCREMENT, Duration::from_secs(3)),
+    (Duration::from_secs(30), Duration::from_secs(10)),
+    (Duration::from_secs(60), MAX_CLAIM_DELAY),
+];
+pub const MAX_CLAIM_DELAY: Duration = Duration::from_secs(25);
 /// A link leaves the plan after this many lost walks without an answer of its debtor, or without a change of its plan.
 /// `journal/lost-walks.md` has the counts of honest networks.
 pub const MAX_UNANSWERED_WALK_COUNT: u8 = 2;

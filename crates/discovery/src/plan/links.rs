@@ -68,8 +68,18 @@ impl Planner {
     pub(super) fn finish_joining(&mut self, now: Time) {
         if self.joining_end.take_if(|time| *time <= now).is_some() && std::mem::take(&mut self.is_behind) {
             self.implied_levels.sort_unstable();
-            self.raise_level(self.implied_levels.get(self.implied_levels.len().saturating_sub(1) / 2).map_or(0, |&level| level));
+            self.raise_level(
+                self.implied_levels.get(self.implied_levels.len().saturating_sub(1) / 2).map_or(0, |&level| level),
+            );
         }
+    }
+
+    /// Returns whether the node is far above most of its neighbours. If so, its level falls once all links have gone down.
+    pub fn start_reset(&mut self) -> bool {
+        let min_level = self.level - MAX_TRUSTED_GAP * self.get_step() / MAX_STEP;
+        let low_count = self.edges.iter().flatten().filter(|edge| edge.levels.peer_level < min_level).count();
+        self.is_resetting = 2 * low_count > self.up_count;
+        self.is_resetting
     }
 
     /// Ends the epoch of `link`.
@@ -82,6 +92,9 @@ impl Planner {
         self.edges[link.get_index()] = None;
         self.deferred_links.remove(&link);
         self.up_count -= 1;
+        if self.up_count == 0 && std::mem::take(&mut self.is_resetting) {
+            (self.level, self.start_level, self.target) = (0, 0, 0);
+        }
         if self.pruning == Pruning::Active {
             self.pruning = Pruning::Frozen;
         }

@@ -3,8 +3,8 @@
 //! An honest peer returns a push only after a rise or from above this node, which can then catch up with it. A peer that stays
 //! a little above this node is detected only by how long that lasts. If it was honest, later lifts repair the exclusion.
 
-use sinbrook_ledger::Time;
 use crate::config::*;
+use sinbrook_ledger::Time;
 
 /// The levels of the two ends at the arrival of a message.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,7 +37,8 @@ impl Returns {
     /// No loop explains a gap of over `max_gap`.
     pub fn handle_message(&mut self, now: Time, sample: LevelSample, sent_level: Option<i64>, max_gap: i64) {
         let LevelSample { level, peer_level, is_clamped } = sample;
-        if sent_level.is_some() {
+        // The node adopts the level of a distant peer in the end, which can be that of an honest group.
+        if sent_level.is_some() && peer_level - level <= max_gap {
             if now - self.returned_at > RETURN_MEMORY {
                 (self.return_count, self.levels.0) = (0, level);
             }

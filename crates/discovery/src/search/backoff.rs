@@ -57,14 +57,23 @@ impl Search {
     }
 
     /// Takes `link` out of the plan, so that the loops through its faulty peer are planned anew.
-    #[track_caller]
     pub fn exclude_link(&mut self, context: &mut Context, link: LinkId) {
         if !self.is_link_excluded(link) {
-            context.planner.dump(context.now, &format!("EXCL {}", std::panic::Location::caller()));
             let count = self.backoff.doubling_counts.entry(link).or_default();
             self.backoff.exclusions.insert((context.now + EXCLUSION_TIME * (1 << *count), link));
             *count = (*count + 1).min(MAX_EXCLUSION_DOUBLING_COUNT);
             context.outputs.push_back(DiscoveryOutput::RefreshEpoch(link));
+        }
+    }
+
+    /// Restarts all epochs of a node that a dishonest peer has made rise alone. It then adopts its neighbours' median level.
+    /// Levels only rise within an epoch, so the whole network would otherwise have to climb to reach a deficit at this node.
+    pub fn reset_outlying_level(&mut self, context: &mut Context) {
+        if context.planner.start_reset() {
+            for link in context.planner.iter_links() {
+                self.backoff.exclusions.insert((context.now + LINK_UP_DELAY, link));
+                context.outputs.push_back(DiscoveryOutput::RefreshEpoch(link));
+            }
         }
     }
 
@@ -91,6 +100,15 @@ impl Search {
         self.backoff.failures.insert(link, Failures { first_at, suspension, retry_at });
         if now < retry_at {
             self.backoff.retries.insert((retry_at, link));
+            self.links.update_state(&context.planner, link, |state| state.is_suspended = true);
+        }
+    }
+
+    /// Keeps walks off `link` while the plan settles, because no later lift could correct one on it.
+    pub(super) fn delay_final_link(&mut self, context: &Context, link: LinkId) {
+        if !self.links.get_state(link).is_suspended {
+            let delay = FINAL_LINK_DELAY + context.congestion.get_idle_time(FINAL_LINK_DELAY_HOPS);
+            self.backoff.retries.insert((context.now + delay.min(MAX_WALK_INTERVAL), link));
             self.links.update_state(&context.planner, link, |state| state.is_suspended = true);
         }
     }

@@ -1,7 +1,8 @@
 //! Dead ends: a node that no walk can leave closes its payables, so plan without a cycle falls silent.
 //!
-//! An honest dead end lasts only while excess moves or small amounts wait. One that outlasts both has a firm behind it that
-//! takes part in the plan but not in walks, so its link leaves the plan. Later lifts repair the exclusion of an honest link.
+//! An honest dead end lasts only while excess moves or small amounts wait. One that outlasts both lies on a path that
+//! a firm has planned but does not lift. That firm can be at either end, so both ends of each link on the path may exclude it.
+//! Later lifts repair the exclusion of an honest link.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +13,7 @@ use super::Search;
 use crate::config::*;
 use crate::{Context, DiscoveryMessage, RouteId};
 
-/// The links with a pending amount that have had a backtrack since their last commit, and when the node checks them.
+/// The links with a plan that have carried a backtrack since their last commit, and when the node checks them.
 #[derive(Debug, Default)]
 pub(super) struct DeadEnds {
     deadlines: BTreeMap<LinkId, Time>,
@@ -22,6 +23,11 @@ pub(super) struct DeadEnds {
 impl DeadEnds {
     /// Sets a deadline for `link` unless it has one. It is random, so that the links of one path do not all leave the plan.
     fn add_link(&mut self, context: &mut Context, link: LinkId) {
+        // A backlog that has never made the node rise has no alternative, and may be a loop that is too long for a lift.
+        let is_bare_backlog = context.planner.get_level() == 0 && context.hold.end == Time::default();
+        if context.planner.get_outflow(link).0 == 0 || is_bare_backlog {
+            return;
+        }
         self.deadlines.entry(link).or_insert_with(|| {
             let timeout = DEAD_END_TIMEOUT.mul_f64(context.random.random_range(1.0..1.5));
             let deadline = context.now.max(get_honest_end(context)) + timeout;
@@ -43,7 +49,7 @@ impl DeadEnds {
 
 /// Returns the time until which honest dead ends are normal.
 fn get_honest_end(context: &Context) -> Time {
-    context.hold.end.max(context.planner.get_negligible_end()).max(context.risen_at)
+    context.hold.partial_end.max(context.planner.get_negligible_end()).max(context.planner.risen_at)
 }
 
 impl Search {
@@ -55,9 +61,11 @@ impl Search {
             if !self.links.get_state(link).is_dead_end() || self.backoff.has_failed_recently(context.now, link) {
                 continue;
             }
-            match context.now < get_honest_end(context) + DEAD_END_TIMEOUT {
-                true => self.dead_ends.add_link(context, link),
-                false => self.exclude_link(context, link),
+            if context.now < get_honest_end(context) + DEAD_END_TIMEOUT {
+                self.dead_ends.add_link(context, link);
+            } else {
+                self.exclude_link(context, link);
+                self.reset_outlying_level(context);
             }
         }
     }
@@ -65,6 +73,7 @@ impl Search {
     /// Closes `link` until the next report, and returns a walk to `visit_id` if the creditor has that visit.
     pub(super) fn send_backtrack(&mut self, context: &mut Context, link: LinkId, visit_id: RouteId) {
         self.links.update_state(&context.planner, link, |state| state.is_payable_closed = true);
+        self.dead_ends.add_link(context, link);
         context.send_message(link, DiscoveryMessage::Backtrack(visit_id));
     }
 
@@ -73,10 +82,7 @@ impl Search {
         if self.links.find_closed_payable().is_none() {
             self.links.update_state(&context.planner, link, |state| state.is_receivable_closed = true);
         }
-        // A plan that has never made the node rise has no alternative, and may be a loop that is too long for a lift.
-        if context.planner.get_pending_amount(link).0 > 0 && context.planner.get_level() > 0 {
-            self.dead_ends.add_link(context, link);
-        }
+        self.dead_ends.add_link(context, link);
         self.resume_walk(context, link, visit_id);
     }
 

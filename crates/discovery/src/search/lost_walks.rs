@@ -131,7 +131,7 @@ mod tests {
                 Self { discovery: Discovery::new(1, 1), now: Time::default() + 3600 * SECOND, is_debtor_reporting };
             node.discovery.set_link_count(2, 0);
             for (link, payable, receivable) in [(CREDITOR, DEBT, Amount::ZERO), (DEBTOR, Amount::ZERO, DEBT)] {
-                let debts = Debts { payable, receivable, ..Debts::default() };
+                let debts = Debts { payable, receivable, is_correctable: true, ..Debts::default() };
                 node.discovery.handle_link_up(node.now, link, debts, Duration::from_millis(20));
             }
             node.receive_message(DEBTOR, DiscoveryMessage::Plan(PlanMessage { push: DEBT, ..PlanMessage::default() }));

@@ -188,7 +188,9 @@ fn run_trade_with_fault(
 
 #[test]
 fn fault_at_the_end_of_trade_is_corrected() {
-    assert_optimum(&[99], 24, |seconds, seed| run_trade_with_fault(seed, seconds, ISOLATE(5), 77_000..117_000, [0, 98_500]));
+    assert_optimum(&[99], 24, |seconds, seed| {
+        run_trade_with_fault(seed, seconds, ISOLATE(5), 77_000..117_000, [0, 98_500])
+    });
     assert_optimum(&[495], 9, |seconds, seed| {
         run_trade_with_fault(seed, seconds, KILL(5), 496_000..526_000, [40_000, 490_000])
     });
@@ -217,7 +219,8 @@ fn firm_that_starts_and_invoices_at_once_gets_its_loop() {
 
 #[test]
 fn firm_that_is_down_or_silent_when_clearing_starts_gets_its_loop() {
-    let cases = [SHUT_DOWN, KILL, FaultKind::Pause].map(|build| [-8_000, -2_000, 0].map(|offset_ms| (build, offset_ms)));
+    let cases =
+        [SHUT_DOWN, KILL, FaultKind::Pause].map(|build| [-8_000, -2_000, 0].map(|offset_ms| (build, offset_ms)));
     assert_optimum(cases.as_flattened(), 4, |(build_fault, offset_ms), seed| {
         let mut simulation = build_network(seed, LOOPBACK, &list_edges());
         simulation.switch_clearing(false);
@@ -289,11 +292,15 @@ fn absent_and_restarting_firms_beside_a_loop_do_not_delay_it() {
 #[test]
 fn loop_clears_while_one_of_its_links_or_a_leaf_keeps_failing() {
     let intervals_ms = [5_100, 7_300, 10_200, 11_300, 15_200, 20_300, 30_500];
-    for ((firm, peer), interval_ms) in [(2, RING_LENGTH), (4, 5)].into_iter().flat_map(|edge| intervals_ms.map(|ms| (edge, ms))) {
+    for ((firm, peer), interval_ms) in
+        [(2, RING_LENGTH), (4, 5)].into_iter().flat_map(|edge| intervals_ms.map(|ms| (edge, ms)))
+    {
         let mut simulation = build_ring_with_shortcut(0, 1, (0, 1));
         for index in 0..100 {
-            let (start, kind) =
-                (simulation.get_time() + Duration::from_millis(index * interval_ms), FaultKind::ResetConnection(firm, peer));
+            let (start, kind) = (
+                simulation.get_time() + Duration::from_millis(index * interval_ms),
+                FaultKind::ResetConnection(firm, peer),
+            );
             simulation.add_fault(Fault { start, duration: Duration::ZERO, kind });
         }
         simulation.run_for(SECOND);
@@ -361,12 +368,15 @@ fn backlog_of_a_medium_network_keeps_its_long_loop() {
 #[test]
 fn half_of_the_firms_keep_restarting_and_do_not_stop_the_others() {
     assert_scores(&[100], 3, |firm_count, seed| {
-        let workload = generate_workload(&GenerateOptions { seed, ..build_options(Shape::Uniform, firm_count) }).unwrap();
+        let workload =
+            generate_workload(&GenerateOptions { seed, ..build_options(Shape::Uniform, firm_count) }).unwrap();
         let mut simulation = load_workload(&workload, Options { seed, ..Options::default() }).unwrap();
         let stable_ends = workload.trustlines.iter().map(|line| line.firms.map(|firm| firm as u32));
-        let stable_ends = Vec::from_iter(stable_ends.map(|firms| firms.iter().all(|firm| firm % 2 == 0).then_some(firms)));
+        let stable_ends =
+            Vec::from_iter(stable_ends.map(|firms| firms.iter().all(|firm| firm % 2 == 0).then_some(firms)));
         let compute_stable_optimum = |simulation: &Simulation| {
-            let get_debt = |ends: &Option<[u32; 2]>| ends.map_or(Amount::ZERO, |[firm, peer]| simulation.get_debt(firm, peer));
+            let get_debt =
+                |ends: &Option<[u32; 2]>| ends.map_or(Amount::ZERO, |[firm, peer]| simulation.get_debt(firm, peer));
             workload.compute_optimum(&Vec::from_iter(stable_ends.iter().map(get_debt)))
         };
         let (optimum, mut random) = (compute_stable_optimum(&simulation), Random::seed_from_u64(seed));
@@ -392,7 +402,9 @@ fn final_amount_is_not_restored_and_the_network_falls_silent() {
         let mut simulation = build_ring_with_shortcut(0, 0, (5, 6));
         match is_switched_off {
             true => switch_corrections_off(&mut simulation, 2, 0),
-            false => _ = simulation.post_document(2, 0, Document { number: "final".into(), body: DocumentBody::Finalize }),
+            false => {
+                _ = simulation.post_document(2, 0, Document { number: "final".into(), body: DocumentBody::Finalize })
+            }
         }
         post_invoice(&mut simulation, (5, 6), DEBT);
         assert_eq!(simulation.assert_promises(&[]).total_debt, Amount(6 * DEBT.0), "is_switched_off {is_switched_off}");

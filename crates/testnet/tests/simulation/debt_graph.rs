@@ -68,7 +68,9 @@ pub fn measure_hindsight(simulation: &mut Simulation) -> f64 {
     assert!(has_resolved_all(simulation));
     let mut sums: BTreeMap<Edge, Amount> = BTreeMap::new();
     for creditor in 0..simulation.get_firm_count() {
-        for submission in simulation.get_submissions(creditor).iter().filter(|submission| !is_refusal(&submission.reply)) {
+        for submission in
+            simulation.get_submissions(creditor).iter().filter(|submission| !is_refusal(&submission.reply))
+        {
             if let DocumentBody::Invoice { amount, .. } = submission.document.body {
                 *sums.entry((submission.peer, creditor)).or_default() += amount;
                 *sums.entry((creditor, submission.peer)).or_default() -= amount;

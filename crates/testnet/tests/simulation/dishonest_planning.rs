@@ -8,12 +8,13 @@ use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_testnet::simulator::{Direction, Simulation};
 
 use crate::debt_graph::assert_scores;
+use crate::dishonest_discovery::rewrite_messages_in_direction;
 use crate::dishonest_minority::{Scenario, measure_score_under_attack};
 
 /// Derives an attacker's level on a link from the last level of its peer.
 type ForgeLevel = fn(i64) -> i64;
 
-/// Makes `attacker` announce the result of `forge_level`, and return each push with its next message on that link.
+/// Makes `attacker` announce the result of `forge_level`, and return each push at once.
 fn return_all_pushes(simulation: &mut Simulation, attacker: u32, forge_level: ForgeLevel) {
     let mut links: BTreeMap<u32, (Amount, i64)> = BTreeMap::new();
     let intercept = move |_, direction, peer, frame: &mut Frame| {
@@ -28,6 +29,10 @@ fn return_all_pushes(simulation: &mut Simulation, attacker: u32, forge_level: Fo
                 }
                 _ => {}
             }
+        }
+        // The answer to a ping gives the attacker a frame for the return.
+        if direction == Direction::Incoming && *amount > Amount::ZERO {
+            frame.messages.push(Message::Ping);
         }
         if direction == Direction::Outgoing && *amount > Amount::ZERO {
             let (push, level) = (std::mem::take(amount), forge_level(*peer_level));
@@ -68,11 +73,28 @@ fn firms_that_return_every_push_from_far_above_their_creditors_do_not_stop_the_o
 #[test]
 fn firms_that_return_every_push_from_just_above_their_creditors_do_not_stop_the_others() {
     assert_others_clear(|level| level);
-    assert_scores(&[300], 3, |firm_count, seed| measure_score_with_returned_pushes(seed, firm_count, |level| level + 25));
+    assert_scores(&[300], 3, |firm_count, seed| {
+        measure_score_with_returned_pushes(seed, firm_count, |level| level + 25)
+    });
 }
 
 #[test]
 fn firms_that_return_every_push_without_rising_do_not_stop_the_others() {
     assert_others_clear(|_| 100);
     assert_others_clear(|_| 1_000_000_000);
+}
+/// Returns the score of the honest firms in trade, beside attackers that ignore each push and so pose as deficits.
+pub fn measure_score_with_kept_pushes(seed: u64, firm_count: u32) -> f64 {
+    let keep_pushes = |simulation: &mut Simulation, attacker| {
+        rewrite_messages_in_direction(simulation, attacker, Direction::Incoming, |message| match message {
+            DiscoveryMessage::Plan(plan) => vec![DiscoveryMessage::Plan(PlanMessage { push: Amount::ZERO, ..plan })],
+            _ => vec![message],
+        });
+    };
+    measure_score_under_attack(seed, firm_count, Scenario::Trade, |_, _| true, keep_pushes)
+}
+
+#[test]
+fn firm_that_keeps_every_push_does_not_stop_a_small_network() {
+    assert_scores(&[50], 10, |firm_count, seed| measure_score_with_kept_pushes(seed, firm_count));
 }

@@ -9,6 +9,7 @@ use sinbrook_protocol::Amount;
 use sinbrook_testnet::simulator::{FaultKind, build_invoice};
 
 use crate::debt_graph::*;
+use crate::dishonest_planning::measure_score_with_kept_pushes;
 use crate::invariants::{REST_TIMEOUT, has_resolved_all};
 use crate::support::{DEBT, MINUTE, SECOND, SimulationExt};
 
@@ -18,7 +19,6 @@ fn find_min_score(seed_count: u64, measure: impl Fn(u64) -> f64 + Send + Sync) -
 }
 
 #[test]
-#[should_panic(expected = "bug 510")]
 fn long_loops_on_very_slow_links_converge_in_time() {
     let percent = find_min_score(8, |seed| {
         let shortcuts = (2..70).step_by(5).map(|firm| (firm, firm - 2));
@@ -60,6 +60,13 @@ fn slow_disk_holds_the_other_edges_for_at_most_ten_seconds() {
     };
     let duration = (0..20).map(find_longest_reservation).max().unwrap();
     assert!(duration <= 10 * SECOND, "bug 514: {duration:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 516")]
+fn firms_that_keep_every_push_do_not_stop_the_others() {
+    let percent = find_min_score(10, |seed| measure_score_with_kept_pushes(seed, 300));
+    assert!(percent >= 90.0, "bug 516: {percent:.1}%");
 }
 
 #[test]
