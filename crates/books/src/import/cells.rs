@@ -29,6 +29,8 @@ pub(super) struct CellReader<'a> {
     /// The side of a file of invoices, which gives the suffixes `Dr` and `Cr` their signs.
     pub side: Option<FileSide>,
     decimal_separator: Option<DecimalSeparator>,
+    /// The columns whose names have a currency, each with that.
+    header_currencies: Vec<(&'a str, &'a str)>,
     /// The currency of a row that names none.
     default_currency: Option<&'a str>,
 }
@@ -44,6 +46,11 @@ impl<'a> CellReader<'a> {
             date_order: None,
             side: mapping.is_for_invoices().then_some(FileSide::Receivables),
             decimal_separator: None,
+            header_currencies: table
+                .get_header()
+                .get_cells()
+                .filter_map(|name| Some((name, split_header(name).1?)))
+                .collect(),
             default_currency,
         };
         reader.infer_spelling(options);
@@ -202,7 +209,8 @@ impl<'a> CellReader<'a> {
         let beside_amount = self.find_text(row, field).and_then(find_currency);
         // The column may have a name beside the code, as in `Euro - EUR`.
         let in_column = self.find_text(row, Field::Currency).map(|text| split_header(text).1.unwrap_or(text));
-        [beside_amount, split_header(self.get_name(field)).1, in_column].into_iter().flatten()
+        let in_header = self.header_currencies.iter().find(|(name, _)| *name == self.get_name(field));
+        [beside_amount, in_header.map(|(_, currency)| *currency), in_column].into_iter().flatten()
     }
 
     /// Returns the sum of the cells of `field`, or `None` if all are empty.

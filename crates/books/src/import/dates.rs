@@ -20,10 +20,10 @@ impl DateOrder {
     ///
     /// A two-digit year proves nothing, because it may also come first.
     pub(super) fn infer(text: &str) -> Option<Self> {
-        let has_full_year = split_parts(text).nth(2)?.len() == 4;
+        split_parts(text).nth(2).filter(|year| year.len() == 4)?;
         match [Self::DayFirst, Self::MonthFirst].map(|order| parse_with_order(text, order)) {
-            [Some(_), None] if has_full_year => Some(Self::DayFirst),
-            [None, Some(_)] if has_full_year => Some(Self::MonthFirst),
+            [Some(_), None] => Some(Self::DayFirst),
+            [None, Some(_)] => Some(Self::MonthFirst),
             _ => None,
         }
     }
@@ -77,6 +77,11 @@ fn split_parts(text: &str) -> impl Iterator<Item = &str> {
 }
 
 fn parse_with_order(text: &str, order: DateOrder) -> Option<Date> {
+    if let [b'1' | b'2', _, _, _, b'-', _, _, b'-', _, _] = text.as_bytes()
+        && let Ok(date) = text.parse::<Date>()
+    {
+        return Some(date).filter(|date| date.year() >= 1900);
+    }
     let (year, month, day) = match split_parts(text).take(3).collect::<Vec<_>>()[..] {
         [compact] if compact.len() == 8 => (compact.get(..4)?, compact.get(4..6)?, compact.get(6..)?),
         [year, month, day] if year.len() == 4 && find_month_name(year).is_none() => {

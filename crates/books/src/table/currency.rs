@@ -32,6 +32,9 @@ pub fn is_common_currency_code(text: &str) -> bool {
 
 /// Returns the code or symbol before or after the digits of an amount such as `-US$12.50` or `12,50 kr.`.
 pub fn find_currency(amount: &str) -> Option<&str> {
+    if amount.bytes().all(|byte| byte.is_ascii_digit() || b"-.,".contains(&byte)) {
+        return None;
+    }
     let is_digit = |character: char| character.is_ascii_digit();
     let is_padding = |character: char| character.is_whitespace() || "()+-\u{2212}\u{2013},".contains(character);
     let prefix = amount.split(is_digit).next()?.trim_matches(is_padding);

@@ -44,6 +44,14 @@ pub enum DecimalError {
 ///
 /// Without a `separator`, a value such as `1,240` is an error.
 pub fn parse_decimal(text: &str, separator: Option<DecimalSeparator>) -> Result<Amount, DecimalError> {
+    // Most cells need no conversion.
+    if separator != Some(DecimalSeparator::Comma)
+        && has_two_decimals(text)
+        && text.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.')
+        && let Ok(amount) = text.parse()
+    {
+        return Ok(amount);
+    }
     let canonical = match separator {
         Some(separator) => remove_formatting(text, separator),
         None => match [DecimalSeparator::Point, DecimalSeparator::Comma].map(|guess| remove_formatting(text, guess)) {

@@ -10,6 +10,10 @@ use sinbrook_protocol::node::DocumentState;
 use super::{Service, ServiceError};
 use crate::calendar::read_wall_clock;
 use crate::contacts::Contacts;
+use crate::store::Reader;
+
+/// An import of this many rows takes more memory than an idle node.
+const LARGE_DOCUMENT_COUNT: usize = 10_000;
 
 impl Service {
     /// Imports `files` as one, or with `is_preview` only says what that would do. Returns the report of each.
@@ -23,16 +27,25 @@ impl Service {
     ) -> Result<Vec<ImportReport>, E> {
         let guard = self.start_plan().await;
         let context = self.read_import_context::<E>(&options).await?;
-        let (old_source, plan_options) = (context.firm.source, options.clone());
-        let mut plan =
-            self.read_ledger::<_, E>(move |ledger| Ok(plan_import(&context, ledger, files, &plan_options)?)).await?;
+        let (old_source, has_answer) = (context.firm.source, options.collected_customers.is_some());
+        let is_large = files.iter().map(ParsedFile::count_documents).sum::<usize>() >= LARGE_DOCUMENT_COUNT;
+        let build_plan = move |ledger: &Reader| {
+            let mut plan = plan_import(&context, ledger, files, &options)?;
+            if !is_preview {
+                plan.check_confirmed(&options)?;
+            }
+            let confirmations = plan.list_confirmations();
+            plan.build_reports();
+            drop(context);
+            release_free_memory(is_large);
+            Ok((plan, confirmations))
+        };
+        let (mut plan, confirmations) = self.read_ledger::<_, E>(build_plan).await?;
         if is_preview {
             return Ok(self.run_blocking(move || plan.into_reports(&[])).await?);
         }
-        plan.check_confirmed(&options)?;
         let (service, source) = (self.clone(), plan.summary.source);
         let post_plan = async move {
-            let (confirmations, has_answer) = (plan.list_confirmations(), options.collected_customers.is_some());
             let remember_answers = move |contacts: &mut Contacts| {
                 contacts.confirmed_layouts.extend(confirmations);
                 contacts.has_collection_answer |= has_answer;
@@ -44,9 +57,12 @@ impl Service {
             if source != old_source {
                 service.follow_source();
             }
-            service
-                .run_blocking(move || plan.into_reports(&Vec::from_iter(results.into_iter().map(convert_result))))
-                .await
+            let build_reports = move || {
+                let reports = plan.into_reports(&Vec::from_iter(results.into_iter().map(convert_result)));
+                release_free_memory(is_large);
+                reports
+            };
+            service.run_blocking(build_reports).await
         };
         Ok(tokio::spawn(post_plan).await.map_err(ServiceError::internal)??)
     }
@@ -83,4 +99,19 @@ impl Service {
 
 fn convert_result(result: Result<DocumentState, ServiceError>) -> DocumentResult {
     result.map_err(|error| RowError::new(error.code.get_name(), error.message))
+}
+
+/// Returns freed memory to the system if `is_needed`. The GNU allocator would keep it for the thread that has used it,
+/// and the next step or import may run on another.
+fn release_free_memory(is_needed: bool) {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    {
+        #[expect(unsafe_code, reason = "the allocator has only a C interface")]
+        unsafe extern "C" {
+            safe fn malloc_trim(padding: usize) -> std::ffi::c_int;
+        }
+        is_needed.then(|| malloc_trim(0));
+    }
+    #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+    let _ = is_needed;
 }

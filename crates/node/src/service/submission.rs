@@ -1,5 +1,6 @@
 //! The only way from the service into the engine's outbox.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,9 @@ use super::receipt::SubmittedDocument;
 use super::{Receipt, Service, ServiceError};
 
 /// The documents of a plan that enter the engine in one turn, which other invoices wait for. See `journal/import.md`.
-const CHUNK_DOCUMENT_COUNT: usize = 32;
+const CHUNK_DOCUMENT_COUNTS: RangeInclusive<usize> = 32..=512;
+/// A plan has larger chunks than the smallest if it would need more than this many.
+const TARGET_CHUNK_COUNT: usize = 200;
 /// Leaves the engine and the disk to other invoices between two chunks.
 const CHUNK_PAUSE: Duration = Duration::from_millis(4);
 
@@ -78,8 +81,15 @@ impl Service {
         documents: impl IntoIterator<Item = (LinkId, D)>,
     ) -> Result<Vec<Result<DocumentState, ServiceError>>, ServiceError> {
         let (mut documents, mut tasks) = (documents.into_iter().peekable(), Vec::new());
+        let (min_count, max_count) = CHUNK_DOCUMENT_COUNTS.into_inner();
+        let chunk_size = (documents.size_hint().0 / TARGET_CHUNK_COUNT).clamp(min_count, max_count);
         while documents.peek().is_some() {
-            let chunk = Vec::from_iter(documents.by_ref().take(CHUNK_DOCUMENT_COUNT).map(Ok));
+            let mut chunk = Vec::from_iter(documents.by_ref().take(chunk_size));
+            // The rest of a trustline's documents share the commit, and so the message to its peer.
+            let last_link = chunk.last().map(|(link, _)| *link);
+            chunk
+                .extend(std::iter::from_fn(|| documents.next_if(|(link, _)| Some(*link) == last_link)).take(min_count));
+            let chunk = Vec::from_iter(chunk.into_iter().map(Ok));
             let (service, (sender, is_submitted)) = (self.clone(), oneshot::channel::<()>());
             let take_chunk = move |_: &Node| {
                 drop(sender);
@@ -91,7 +101,8 @@ impl Service {
             }));
             is_submitted.await.ok();
             if documents.peek().is_some() {
-                tokio::time::sleep(CHUNK_PAUSE).await;
+                // Effects that await a commit take 2 KB for each document, so the disk sets the pace too.
+                tokio::join!(tokio::time::sleep(CHUNK_PAUSE), self.engine.flush());
             }
         }
         drop(guard);

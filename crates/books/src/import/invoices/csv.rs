@@ -23,16 +23,14 @@ const TRANSACTION_SEPARATOR: &str = " #";
 
 /// The rows that share a kind, a counterparty and a number.
 struct DocumentRows {
-    /// The first row, or the sum of all if they are lines.
-    item: ImportItem,
     /// That of the first row.
     scope: AmountScope,
     last_row_number: u64,
     /// The sum of all rows' totals.
     total_sum: i128,
-    /// The first row that differs from `item`.
+    /// The first row that differs from the first.
     conflicting_row: Option<u64>,
-    /// The amounts of the rows that `item` lacks, and that may be further lines of it.
+    /// The amounts of the rows that the document's item lacks, and that may be further lines of it.
     possible_lines: Vec<Amount>,
 }
 
@@ -46,11 +44,14 @@ struct RowMerger<'a> {
     has_paid_splits: bool,
     /// The hash of each row's cells, or of its transaction number and total, together with its document's index.
     row_hashes: HashSet<u64>,
+    /// The first row of each document, or the sum of all if they are lines.
+    items: Vec<ImportItem>,
+    /// One for each of `items`.
     documents: Vec<DocumentRows>,
     /// The sum of the open amounts of all rows so far.
     amount_sum: i128,
-    /// By kind, counterparty, number key and year.
-    indexes: HashMap<(ItemKind, String, String, Option<i16>), usize>,
+    /// By a 128-bit hash of kind, counterparty, number key and year.
+    indexes: HashMap<[u64; 2], usize>,
     /// The count of the equal credit notes without a number, by counterparty and the start of their substitute number.
     unnumbered_counts: HashMap<(String, String), usize>,
 }
@@ -71,14 +72,14 @@ pub(super) fn parse_csv(text: Cow<str>, mut mapping: ColumnMapping) -> Result<Pa
         let row = row?;
         let content = reader.read_row(&row)?;
         if let (RowContent::Skipped(_) | RowContent::UnnumberedLine | RowContent::Filler, Some(last)) =
-            (&content, merger.documents.last_mut())
+            (&content, merger.items.last_mut())
         {
-            let is_line = matches!(content, RowContent::UnnumberedLine) && last.item.status == ItemStatus::Open;
+            let is_line = matches!(content, RowContent::UnnumberedLine) && last.status == ItemStatus::Open;
             let line_ambiguity = is_line.then(|| {
                 format!("row {} below it has no number, and may be a further line; repeat the number there", row.number)
             });
-            if let Some(ambiguity) = reader.find_continuation_ambiguity(&row, &last.item).or(line_ambiguity) {
-                last.item.status = ItemStatus::Unclear(ambiguity);
+            if let Some(ambiguity) = reader.find_continuation_ambiguity(&row, last).or(line_ambiguity) {
+                last.status = ItemStatus::Unclear(ambiguity);
             }
         }
         match content {
@@ -107,7 +108,7 @@ pub(super) fn parse_csv(text: Cow<str>, mut mapping: ColumnMapping) -> Result<Pa
         check_document_count(merger.documents.len() + merger.file.count_documents())?;
     }
     let job_prefix = reader.groups.first().map(|customer| format!("{customer}:"));
-    for DocumentRows { item, .. } in &mut merger.documents {
+    for item in &mut merger.items {
         item.currency = item.currency.take().or_else(|| reader.headings.currency.clone());
         if job_prefix.as_ref().is_some_and(|prefix| item.counterparty.starts_with(prefix)) {
             let reason = "its heading may be a job or another customer, because the one above it has no total row";
@@ -208,14 +209,15 @@ impl RowMerger<'_> {
         self.amount_sum += i128::from(item.amount.0);
         let counterparty = fold_case(item.counterparty_aliases.first().unwrap_or(&item.counterparty));
         let key = (item.kind, counterparty, get_number_key(&item.number), item.issue_date.map(|date| date.year()));
+        let key = [0_u8, 1].map(|half| self.indexes.hasher().hash_one((half, &key)));
         let index = *self.indexes.entry(key).or_insert(self.documents.len());
         let total = i128::from(item.total.unwrap_or(item.amount).0);
         let transaction = self.transaction_column.map(|column| row.get_text(column)).filter(|text| !text.is_empty());
         let cells = transaction.map_or_else(|| row.get_cells().map(to_nfc).collect(), |number| vec![to_nfc(number)]);
         let is_known = !self.row_hashes.insert(self.indexes.hasher().hash_one((index, total, cells)));
         let Some(document) = self.documents.get_mut(index) else {
+            self.items.push(item);
             self.documents.push(DocumentRows {
-                item,
                 scope,
                 last_row_number: row.number,
                 total_sum: total,
@@ -225,7 +227,7 @@ impl RowMerger<'_> {
             return Ok(());
         };
         document.total_sum += total;
-        let first = &mut document.item;
+        let first = &mut self.items[index];
         first.exclusion = first.exclusion.take().or_else(|| item.exclusion.clone());
         let has_equal_terms = has_equal_terms(first, &item);
         // Without their transaction numbers, consecutive splits in Sage may be equal.
@@ -276,25 +278,23 @@ impl RowMerger<'_> {
     }
 
     fn into_file(self) -> Result<ParsedFile, TableError> {
-        let Self { mut file, documents, .. } = self;
-        let convert_rows = |DocumentRows { mut item, total_sum, conflicting_row, possible_lines, .. }| {
+        let Self { mut file, mut items, documents, .. } = self;
+        for (item, DocumentRows { total_sum, conflicting_row, possible_lines, .. }) in items.iter_mut().zip(documents) {
             // QuickBooks lists a transaction with its splits, which balance it.
             let is_split = file.layout == Layout::Quickbooks && total_sum == 0;
             if let Some(row_number) = conflicting_row.filter(|_| !is_split) {
-                let (number, first_row) = (item.number, item.row.unwrap_or_default());
+                let (number, first_row) = (&item.number, item.row.unwrap_or_default());
                 let cause =
                     format!("number {number:?} is also in row {first_row}, with another amount, date or currency");
                 return Err(TableError::Row { row_number, cause });
             }
-            add_possible_lines(&mut item, possible_lines);
+            add_possible_lines(item, possible_lines);
             if item.kind == ItemKind::CreditNote {
                 // Programs differ in the sign that they give to a credit note.
                 (item.amount, item.total) = (item.amount.abs(), item.total.map(Amount::abs));
             }
-            Ok(item.normalize_sign())
-        };
-        // Collecting reuses the memory of `documents`.
-        let mut items = documents.into_iter().map(convert_rows).collect::<Result<Vec<_>, _>>()?;
+            *item = std::mem::take(item).normalize_sign();
+        }
         items.append(&mut file.items);
         items.sort_unstable_by_key(|item| item.row);
         Ok(ParsedFile { items, ..file })

@@ -77,6 +77,7 @@ pub fn plan_import(
     let links = planner.match_rows(&rows)?;
     planner.check_statement_rows(&files, &rows, &links)?;
     let moved_invoices = MovedInvoices::find(&planner, &rows, &links, &mut plan)?;
+    plan.results.reserve_exact(rows.len());
     let mut account_rows = vec![Vec::new(); context.accounts.len()];
     for (row, link) in rows.iter().zip(links) {
         plan.results.extend(row.result_index.map(|_| planner.build_unmatched_result(row, &link)));

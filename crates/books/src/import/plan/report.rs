@@ -173,6 +173,10 @@ pub struct ImportPlan {
     /// The indexes of the documents of each account of `summary`.
     pub(super) account_documents: Vec<std::ops::Range<usize>>,
     pub(super) warnings: Vec<String>,
+    /// See [`ImportPlan::build_reports`].
+    pub(super) reports: Vec<ImportReport>,
+    /// For each item of `reports`, the index of the document that posts it.
+    pub(super) item_documents: Vec<Option<usize>>,
 }
 
 /// The result of issuing a document.
@@ -197,87 +201,74 @@ impl ImportPlan {
         self.files.iter().flat_map(ParsedFile::list_confirmations).collect()
     }
 
+    /// Turns the rows into their reports, which frees the memory of those that the reports do not list.
+    pub fn build_reports(&mut self) {
+        let row_limit = if self.summary.attestation.is_some() { MAX_LISTED_ROW_COUNT } else { usize::MAX };
+        self.files.last_mut().into_iter().for_each(|file| file.items.append(&mut self.unlisted_items));
+        let mut results = std::mem::take(&mut self.results).into_iter();
+        for ParsedFile { layout, side, items, skipped, column_layout, .. } in std::mem::take(&mut self.files) {
+            let mut report = ImportReport {
+                layout,
+                side: side.side,
+                side_question: side.question,
+                items: Vec::new(),
+                unlisted_row_count: items.len() + skipped.len(),
+                skipped,
+                column_layout,
+                warnings: Vec::new(),
+                summary: None,
+            };
+            for (item, result) in items.into_iter().zip(results.by_ref()) {
+                self.add_row(&mut report, item, result, row_limit);
+            }
+            report.skipped.sort_by_key(|item| item.row);
+            report.skipped.truncate(row_limit);
+            report.unlisted_row_count -= report.items.len() + report.skipped.len();
+            self.reports.push(report);
+        }
+    }
+
+    fn add_row(&mut self, report: &mut ImportReport, item: ImportItem, result: RowResult, row_limit: usize) {
+        let RowResult { link, effect, saved_number, message } = result;
+        let (state, error, document_index) = match effect {
+            RowEffect::Skipped(_) if report.skipped.len() >= row_limit => return,
+            RowEffect::Skipped(reason) => return report.skipped.push(item.to_skipped(&reason)),
+            RowEffect::Known(state) => (state, None, None),
+            RowEffect::Held => (ImportState::Held, None, None),
+            RowEffect::Refused(error) => (ImportState::Refused, Some(RowError::clone(&error)), None),
+            RowEffect::Posted(index) => (ImportState::New, None, Some(index)),
+        };
+        if report.items.len() < row_limit || error.is_some() || message.is_some() {
+            let (trustline_id, peer_name) = link.map(|link| self.peers[link.get_index()].clone()).unzip();
+            let outcome = RowOutcome { trustline_id, peer_name, state, message: message.map(Into::into), error };
+            report.items.push(ImportedItem { item, outcome, saved_number: saved_number.map(Into::into) });
+            self.item_documents.push(document_index);
+        }
+    }
+
     /// Returns the report of each file. `document_results` has one for each document, or none in a preview.
     pub fn into_reports(mut self, document_results: &[DocumentResult]) -> Vec<ImportReport> {
+        self.build_reports();
+        let items = self.reports.iter_mut().flat_map(|report| &mut report.items);
+        for (ImportedItem { outcome, .. }, index) in items.zip(self.item_documents) {
+            match index.and_then(|index| document_results.get(index)) {
+                Some(Ok(state)) => outcome.state = convert_state(state),
+                Some(Err(error)) => outcome.set_error(error.clone()),
+                None => {}
+            }
+        }
+        let ranks = [ImportState::Saved, ImportState::Queued, ImportState::Refused];
         for (account, indexes) in self.summary.accounts.iter_mut().zip(self.account_documents) {
             let results = document_results.get(indexes).unwrap_or_default();
             let states = results.iter().map(|result| result.as_ref().map_or(ImportState::Refused, convert_state));
-            let rank = |state: &_| {
-                [ImportState::Saved, ImportState::Queued, ImportState::Refused].iter().position(|other| other == state)
-            };
-            account.state = states.max_by_key(rank).unwrap_or(account.state);
+            account.state =
+                states.max_by_key(|state| ranks.iter().position(|other| other == state)).unwrap_or(account.state);
             account.error = results.iter().find_map(|result| result.clone().err());
         }
-        let row_limit = if self.summary.attestation.is_some() { MAX_LISTED_ROW_COUNT } else { usize::MAX };
-        if let Some(file) = self.files.last_mut() {
-            file.items.append(&mut self.unlisted_items);
-        }
-        let mut results = self.results.into_iter();
-        let build_report = |file: ParsedFile| {
-            let ParsedFile { layout, side, items, skipped, column_layout, .. } = file;
-            let (side_question, side, row_count) = (side.question, side.side, items.len() + skipped.len());
-            let mut rows = ReportRows { items: Vec::new(), skipped, row_limit };
-            for (item, result) in items.into_iter().zip(results.by_ref()) {
-                let peer = result.link.map(|link| &self.peers[link.get_index()]);
-                rows.add_row(item, result, peer, document_results);
-            }
-            let ReportRows { items, mut skipped, .. } = rows;
-            skipped.sort_by_key(|item| item.row);
-            skipped.truncate(row_limit);
-            let unlisted_row_count = row_count - items.len() - skipped.len();
-            let (warnings, summary) = Default::default();
-            ImportReport {
-                layout,
-                side,
-                side_question,
-                items,
-                skipped,
-                unlisted_row_count,
-                column_layout,
-                warnings,
-                summary,
-            }
-        };
-        let mut reports: Vec<_> = self.files.into_iter().map(build_report).collect();
-        if let Some(report) = reports.last_mut() {
+        if let Some(report) = self.reports.last_mut() {
             (report.warnings, report.summary) = (self.warnings, Some(self.summary));
         }
-        reports
-    }
-}
-
-/// The rows of one report.
-struct ReportRows {
-    items: Vec<ImportedItem>,
-    skipped: Vec<SkippedItem>,
-    row_limit: usize,
-}
-
-impl ReportRows {
-    fn add_row(
-        &mut self,
-        item: ImportItem,
-        RowResult { effect, saved_number, message, .. }: RowResult,
-        peer: Option<&(TrustlineId, String)>,
-        document_results: &[DocumentResult],
-    ) {
-        let (state, error) = match effect {
-            RowEffect::Skipped(_) if self.skipped.len() >= self.row_limit => return,
-            RowEffect::Skipped(reason) => return self.skipped.push(item.to_skipped(&reason)),
-            RowEffect::Known(state) => (state, None),
-            RowEffect::Held => (ImportState::Held, None),
-            RowEffect::Refused(error) => (ImportState::Refused, Some(RowError::clone(&error))),
-            RowEffect::Posted(index) => match document_results.get(index) {
-                None => (ImportState::New, None),
-                Some(Ok(state)) => (convert_state(state), None),
-                Some(Err(error)) => (ImportState::Refused, Some(error.clone())),
-            },
-        };
-        if self.items.len() < self.row_limit || error.is_some() || message.is_some() {
-            let (trustline_id, peer_name) = peer.cloned().unzip();
-            let outcome = RowOutcome { trustline_id, peer_name, state, message: message.map(Into::into), error };
-            self.items.push(ImportedItem { item, outcome, saved_number: saved_number.map(Into::into) });
-        }
+        self.reports
     }
 }
 
