@@ -31,3 +31,8 @@ SQLite ignores the error of an automatic checkpoint. So after any damage every a
 ## Limits
 A page of the main file that keeps an earlier valid content is not found, unless the tables then contradict each other. The WAL's index, in the
 `-shm` file, is mapped memory and has no checksum of ours. The cost in time was not measured.
+
+## A reader across a restart
+SQLite skips the recovery of a WAL while another process has the database open, so a restarted node had no checksums of its pages,
+and rebuilt intact books. Trusting those pages would hide damage. Deleting the `-shm` file forces the recovery, but lets the other process
+checkpoint from an outdated index. The node now verifies SQLite's cumulative checksums itself when it opens the WAL.

@@ -1,5 +1,7 @@
 # Entries that arrive after their day was exported
 
+Releases up to 0.4.0 worked like this. [numbered-exports.md](numbered-exports.md) has what replaced it.
+
 ## Problem
 Periods count booking dates, and an export assumed that a day gets no entry after 00:10 UTC. Independent tests (models) showed three
 ways in which it does: the sequencer books by a slow follower's clock, the sequencer's own clock is slow, or an entry is in flight

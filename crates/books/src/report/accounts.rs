@@ -90,7 +90,7 @@ impl From<(Cause, Amount)> for DebtPart {
             Cause::Held => "disputed, announced as paid, or awaiting approval",
             Cause::Excluded => "excluded by the creditor",
             Cause::Unconfirmed => "not yet confirmed as open",
-            Cause::Increase => "raised by a statement, and awaiting the debtor's approval",
+            Cause::Increase => "raised by a statement beyond what the debtor approved or was invoiced",
             Cause::Capped => "shown as less by another list, until the next statement",
             Cause::NotPayable => "shown as paid by the debtor",
             Cause::PendingCredit => "reported as paid, and not yet booked",

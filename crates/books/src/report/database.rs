@@ -17,7 +17,7 @@ const MAX_SEQUENCE: u64 = (1 << SEQUENCE_BITS) - 1;
 
 /// Books of any other version are rebuilt, and earlier ones keep `heads` and `changes`. Raise it with every change of the
 /// other tables or of the allocation rule.
-pub(super) const FORMAT_VERSION: i32 = 10;
+pub(super) const FORMAT_VERSION: i32 = 11;
 
 /// The integer literals are discriminants of [`MovementKind`]. `events` has the movements that are no items.
 pub(super) const TABLES: &str = "
@@ -25,7 +25,7 @@ pub(super) const TABLES: &str = "
     CREATE TABLE states (link INTEGER PRIMARY KEY, state, assumed_final_at);
     CREATE TABLE changes (position INTEGER PRIMARY KEY, entry_id, checksum);
     CREATE TABLE items (id INTEGER PRIMARY KEY, booked_at, kind, direction, number TEXT, amount, issue_date, due_date,
-        remainder, held_amount, is_unapproved, credited_amount, status, causes, was_provisional);
+        remainder, held_amount, is_unapproved, credited_amount, status, causes, was_provisional, is_raised);
     CREATE INDEX documents_by_status ON items (status, direction, booked_at) WHERE kind < 3;
     CREATE INDEX unapplied_credits ON items (booked_at) WHERE kind >= 3 AND remainder > 0;
     CREATE TABLE events (position INTEGER PRIMARY KEY, entry_id, booked_at, kind, direction, number TEXT, amount,
@@ -282,6 +282,8 @@ pub(super) struct Item {
     pub causes: Vec<(Cause, Amount)>,
     /// It is a set-off whose lifts have changed the balance already.
     pub was_provisional: bool,
+    /// A statement has raised it, and the debtor has not approved that.
+    pub is_raised: bool,
 }
 
 impl Item {
@@ -307,6 +309,7 @@ impl Item {
                 .transpose()?
                 .unwrap_or_default(),
             was_provisional: row.get(14)?,
+            is_raised: row.get(15)?,
         })
     }
 
@@ -334,7 +337,7 @@ impl Item {
             InvoiceStatus::Credited
         } else if self.remainder == Amount::ZERO {
             InvoiceStatus::Paid
-        } else if self.is_unapproved || self.causes.iter().any(|(cause, _)| *cause == Cause::Increase) {
+        } else if self.is_unapproved || self.is_raised {
             InvoiceStatus::AwaitingApproval
         } else if self.held_amount > Amount::ZERO {
             InvoiceStatus::Held

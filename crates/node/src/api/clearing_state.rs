@@ -3,7 +3,7 @@
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::discovery::ClearingState as DiscoveryState;
-use sinbrook_protocol::ledger::Side;
+use sinbrook_protocol::ledger::{Cause, Side};
 use sinbrook_protocol::node::PeerClearing;
 use sinbrook_protocol::{Amount, LinkId, Node, Time};
 use utoipa::ToSchema;
@@ -28,6 +28,7 @@ pub enum ClearingState {
     HoldQueued,
     NoDebt,
     NotDue,
+    NotClearable,
     Held,
     WaitingForLink,
     InProgress,
@@ -67,6 +68,7 @@ impl ClearingState {
             Self::HoldQueued => "No new set-off starts until this firm's queued hold is saved.",
             Self::NoDebt => "The balance is zero.",
             Self::NotDue => "Under the set-off terms, the debt is too recent or not due.",
+            Self::NotClearable => "The two firms' files do not show the debt as safe to set off. Its causes say why.",
             Self::Held => "The debt is disputed, awaits approval, or awaits the confirmation of a payment.",
             Self::WaitingForLink => "This node waits for more of its trustlines with debt to connect.",
             Self::InProgress => "The nodes are searching for loops or setting them off.",
@@ -131,7 +133,15 @@ pub fn find_state(node: &Node, link: LinkId, now: Time) -> (ClearingState, Optio
         _ if rank_debtor(debtor) == Default::default() => ClearingState::NoDebt,
         _ if ledger.get_debt(debtor).max(Amount(1)) <= ledger.get_held_amount(debtor) => ClearingState::Held,
         _ if sum_liftable_debt(node, link) == Amount::ZERO => {
-            return (ClearingState::NotDue, ledger.get_next_maturity());
+            let causes = ledger.explain_debt(debtor, read_wall_clock()).causes;
+            let is_due_later =
+                |(cause, _): &(Cause, _)| matches!(cause, Cause::Held | Cause::Immature | Cause::AwaitsSetOff);
+            let is_limited = !causes.iter().all(is_due_later) && ledger.get_immature_amount(debtor) == Amount::ZERO;
+            return if is_limited {
+                (ClearingState::NotClearable, None)
+            } else {
+                (ClearingState::NotDue, ledger.get_next_maturity())
+            };
         }
         _ => match node.get_discovery().get_clearing_state(now, link) {
             DiscoveryState::Deferred { batch_time } => {

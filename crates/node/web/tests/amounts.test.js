@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { startFirm, startWithInvoice } from "./firm.js";
+import { startFirm, startWithInvoice, TODAY } from "./firm.js";
 import { waitUntil } from "./node.js";
 
 test("shows a provisional set-off, finalizes it, and switches corrections off", async () => {
@@ -38,6 +38,24 @@ test("explains a debt, and lowers it by a payment on account", async () => {
     .getCard("Their debt")
     .filter({ hasText: /Clearable0\.00Disputed.*700\.00Balance700\.00.*Overpaid300\.00/ })
     .waitFor();
+});
+
+test("asks the debtor to approve an amount that a statement has raised, beside an equal dispute", async () => {
+  const { mill, bakery, id } = await startWithInvoice();
+  for (const open of [700, 800]) {
+    const lines = ["customer,number,amount,open_amount,issue_date", `B-1,M-1,1000,${open},${TODAY}`];
+    const options = ["--complete", "--posted-through", TODAY, "--collected-customers", "none", "--yes"];
+    mill.node.runCommand("import", await mill.writeFile("open.csv", lines), ...options);
+  }
+  await bakery.node.issueDocument(id, "dispute", "D-1", { amount: "100", invoices: ["M-1"] });
+  await bakery.getRow("Needs attention", /100\.00 of your debt/).waitFor();
+  const row = bakery.getRow("Needs attention", /M-1 was raised by 100\.00 to 800\.00/);
+  await bakery.clickButton("Approve", row);
+  await row.waitFor({ state: "detached" });
+  await bakery.showTrustline(mill);
+  await bakery.waitForText(".badge", "Not clearable");
+  await bakery.selectTab("Adjustments");
+  await bakery.getRow("Saved documents", /M-1.*-300\.00.*700\.00/).waitFor();
 });
 
 test("keeps announced payments out of the attention list, and leaves an emptied page for the one before", async () => {

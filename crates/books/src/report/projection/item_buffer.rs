@@ -72,13 +72,14 @@ fn insert_item(connection: &Connection, item: &Item) -> Result<()> {
         item.get_status_column(),
         encode_causes(item),
         item.was_provisional,
+        item.is_raised,
     ];
-    execute_statement(connection, "INSERT INTO items VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", row)
+    execute_statement(connection, "INSERT INTO items VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", row)
 }
 
 fn update_item(connection: &Connection, item: &Item) -> Result<()> {
     let sql = "UPDATE items SET remainder = ?, held_amount = ?, is_unapproved = ?, credited_amount = ?, status = ?,
-               causes = ? WHERE id = ?";
+               causes = ?, is_raised = ? WHERE id = ?";
     let Item { id, remainder, held_amount, is_unapproved, credited_amount, .. } = item;
     let row = params![
         remainder.0,
@@ -87,6 +88,7 @@ fn update_item(connection: &Connection, item: &Item) -> Result<()> {
         credited_amount.0,
         item.get_status_column(),
         encode_causes(item),
+        item.is_raised,
         id.0
     ];
     execute_statement(connection, sql, row)

@@ -116,6 +116,7 @@ impl Recorder<'_> {
             credited_amount: Amount::ZERO,
             causes: list_causes(added),
             was_provisional: false,
+            is_raised: false,
         }
     }
 
@@ -215,6 +216,8 @@ impl Recorder<'_> {
         let item = self.load_item(changed.id.sequence)?;
         (item.remainder, item.held_amount) = (changed.remainder, changed.remainder - changed.get_unheld_amount());
         item.causes = list_causes(changed);
+        item.is_raised =
+            changed.get_limits().approved.is_some() && item.causes.iter().any(|(cause, _)| *cause == Cause::Increase);
         if std::mem::replace(&mut item.is_unapproved, changed.is_unapproved) && !changed.is_unapproved {
             let (id, number) = (item.id, item.number.clone());
             self.record_invoice_event(HistoryEventKind::Approval, &number, id, changed.remainder)?;

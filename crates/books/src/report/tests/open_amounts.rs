@@ -97,6 +97,13 @@ fn set_off_of_a_paid_invoice_is_an_overpayment_and_an_old_posted_day_needs_atten
     network.issue_document(1, 0, "B1", build_invoice(10, 60));
     [4, 9].into_iter().for_each(|units| state_open_amounts(&mut network, 1, &[("B1", units)], 0, 0));
     assert_eq!(describe_alerts(&network), ["increase_awaits_approval Bakery 5.00", "outdated_source Bakery 31.00"]);
+
+    // No approval makes more than the invoice's amount clearable, so that part awaits none.
+    state_open_amounts(&mut network, 1, &[("B1", 12)], 0, 0);
+    assert_eq!(network.describe_invoices(0)[2], "B1 12.00 0.00 awaiting_approval");
+    submit_document(&mut network, 0, DocumentBody::ApproveIncrease { invoice: "B1".into(), amount: Amount(1_200) })
+        .unwrap();
+    assert_eq!(network.describe_invoices(0)[2], "B1 12.00 0.00 open");
 }
 
 #[test]

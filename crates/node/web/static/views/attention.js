@@ -45,7 +45,9 @@ function createItemButton({ kind, trustline_id }) {
   }
   return createButton("Review", () =>
     location.assign(
-      ["old_reservation", "late_commit", "deadline_near"].includes(kind) ? "#/set-offs" : `#/trustlines/${trustline_id}`,
+      ["old_reservation", "late_commit", "deadline_near"].includes(kind)
+        ? "#/set-offs"
+        : `#/trustlines/${trustline_id}`,
     ),
   );
 }
@@ -70,17 +72,20 @@ function loadPages(limit) {
 function listRows([{ items: invoices }, { items: payments }, { items }]) {
   const createItemRow = (/** @type {AttentionItem} */ item) =>
     createRow(item, item.kind, translateMessage(item.message), [createItemButton(item)]);
-  const hasOwnRows = (/** @type {AttentionItem} */ { trustline_id, amount }) =>
-    [invoices, payments, increases].some((rows) => {
-      const amounts = rows.filter((row) => row.trustline_id === trustline_id).map((row) => parseCents(row.amount));
-      return amount && amounts.reduce((sum, cents) => sum + cents, 0n) === parseCents(amount);
-    });
   const increases = invoices.flatMap((invoice) =>
     findIncrease(invoice) ? { ...invoice, ...findIncrease(invoice) } : [],
   );
-  const otherItems = items.filter(
-    (item) => !["held", "increase_awaits_approval"].includes(item.kind) || !hasOwnRows(item),
-  );
+  /** @type {Record<string, {trustline_id: string, amount: string}[][]>} */
+  const ownRows = {
+    held: [invoices.filter((invoice) => !findIncrease(invoice)), payments],
+    increase_awaits_approval: [increases],
+  };
+  const hasOwnRows = (/** @type {AttentionItem} */ { kind, trustline_id, amount }) =>
+    ownRows[kind]?.some((rows) => {
+      const amounts = rows.filter((row) => row.trustline_id === trustline_id).map((row) => parseCents(row.amount));
+      return amount && amounts.reduce((sum, cents) => sum + cents, 0n) === parseCents(amount);
+    });
+  const otherItems = items.filter((item) => !hasOwnRows(item));
   return [
     ...otherItems.filter(({ kind }) => URGENT_KINDS.includes(kind)).map(createItemRow),
     ...invoices.map((invoice) => {

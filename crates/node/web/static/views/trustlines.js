@@ -36,6 +36,7 @@ const CLEARING_LABELS = {
   peer_paused: "Paused by them",
   no_debt: "No debt",
   not_due: "Not before",
+  not_clearable: "Not clearable",
   held: "Held",
   waiting_for_link: "Waits for other firms",
   in_progress: "In progress",
