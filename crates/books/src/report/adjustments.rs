@@ -1,31 +1,21 @@
 //! The list of what statements of open amounts have changed, newest first.
 
-use jiff::Timestamp;
 use serde::Serialize;
 use sinbrook_protocol::{Amount, Time};
 use utoipa::ToSchema;
 
 use super::cursor::build_page;
 use super::database::EntryId;
-use super::lists::Filter;
-use super::{Cursor, Direction, Page, PeerReference, ReportError, Snapshot};
-use crate::calendar::to_timestamp;
+use super::lists::{Filter, ListedDocument};
+use super::{Cursor, Page, ReportError, Snapshot};
 
 /// What a statement has changed of one invoice or unapplied credit. Both ends list the same.
+///
+/// `sequence` is that of the statement, and `amount` the change of the debt, which is negative for a decrease.
 #[derive(Serialize, ToSchema)]
 pub struct ListedAdjustment {
     #[serde(flatten)]
-    peer: PeerReference,
-    direction: Direction,
-    /// The entry of the statement.
-    sequence: u64,
-    /// The number of the invoice or the credit.
-    number: String,
-    #[schema(value_type = String, format = DateTime)]
-    booked_at: Timestamp,
-    /// The change of the debt, which is negative for a decrease.
-    #[schema(value_type = String)]
-    amount: Amount,
+    document: ListedDocument,
     /// What is open afterwards. It is negative for a credit.
     #[schema(value_type = String)]
     remainder: Amount,
@@ -54,10 +44,8 @@ pub fn list_adjustments(
         if filter.direction.is_none_or(|expected| expected == direction)
             && (trustline.matches_peer(&filter.search) || filter.search.is_match([&number]))
         {
-            let (peer, sequence, booked_at) =
-                (trustline.get_peer_reference(), id.get_sequence(), to_timestamp(Time(key.0)));
-            let (amount, remainder) = (Amount(row.get(5)?), Amount(row.get(6)?));
-            items.push((key, ListedAdjustment { peer, direction, sequence, number, booked_at, amount, remainder }));
+            let document = ListedDocument::new(snapshot, id, Time(key.0), direction, number, Amount(row.get(5)?));
+            items.push((key, ListedAdjustment { document, remainder: Amount(row.get(6)?) }));
         }
     }
     Ok(build_page(items, limit))

@@ -86,7 +86,7 @@ pub struct HoldFilter {
 
 /// The fields that identify a listed document.
 #[derive(Serialize, ToSchema)]
-struct ListedDocument {
+pub(super) struct ListedDocument {
     #[serde(flatten)]
     peer: PeerReference,
     direction: Direction,
@@ -153,7 +153,7 @@ pub struct ListedHold {
 }
 
 impl ListedDocument {
-    fn new(
+    pub fn new(
         snapshot: &Snapshot,
         id: EntryId,
         booked_at: Time,

@@ -160,7 +160,10 @@ fn append_random_entry(network: &mut Network, random: &mut Xoshiro256PlusPlus, s
         6 => build_hold(units, [HoldReason::Dispute, HoldReason::Payment][usize::from(step % 2)], &[]),
         7 => build_pending_credit(units, today.add_days(1), &invoice),
         8 => DocumentBody::Finalize,
-        9 => DocumentBody::Amend(vec![Setting::Corrections(step % 4 > 0), Setting::GrantedLimit(Amount(units * 800))]),
+        9 => DocumentBody::Amend(vec![
+            Setting::Corrections(!step.is_multiple_of(4)),
+            Setting::GrantedLimit(Amount(units * 800)),
+        ]),
         10 => DocumentBody::Source { source: Source::Typed, posted_through: None },
         11 if step.is_multiple_of(2) => {
             let numbers = Vec::from_iter((2..sequence).map(|index| format!("D{index}")));

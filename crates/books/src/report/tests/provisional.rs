@@ -80,7 +80,8 @@ fn read_cleared_amount(network: &Network) -> Amount {
 
 #[test]
 fn provisional_amount_covers_invoices_and_is_in_no_final_report_until_an_entry_finalizes_it() {
-    let finalizations: [fn(&mut Network) -> Result<(), Rejection>; 3] = [
+    type Finalization = fn(&mut Network) -> Result<(), Rejection>;
+    let finalizations: [Finalization; 3] = [
         |network| network.append_entry(0, 1, Operation::SetOff { through_sequence: 0 }),
         |network| submit_document(network, 1, DocumentBody::Finalize),
         |network| submit_document(network, 1, build_hold(30, HoldReason::Payment, &["S2"])),

@@ -206,7 +206,7 @@ pub async fn read_attention(
     let query = move |ledger: &Reader| {
         let node = NodeStatus {
             now: read_wall_clock(),
-            is_restored: is_restored,
+            is_restored,
             duplicate_detected_at,
             withdrawals: &contacts.forced_withdrawals,
         };
