@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sinbrook_protocol::ledger::{DocumentBody, DocumentKey, DocumentKind, HoldReason, MAX_NAMED_INVOICES};
+use sinbrook_protocol::ledger::{
+    CreditOrigin, DocumentBody, DocumentKey, DocumentKind, HoldReason, MAX_NAMED_INVOICES,
+};
 use sinbrook_protocol::{Amount, LinkId};
 
 use super::{Account, AccountView, LogReader};
@@ -78,6 +80,12 @@ impl<'a> Classifier<'a> {
             relations.insert(view.link, relation);
         }
         Ok(Self { currency, payers, numbers, relations })
+    }
+
+    /// Returns whether `name` is certainly that of a peer.
+    pub fn is_peer(&self, name: &str) -> bool {
+        let transaction = BankTransaction { counterparty: name.into(), ..BankTransaction::default() };
+        self.payers.find_payer(&transaction).get_link().is_some()
     }
 
     /// Returns the parts of `transaction`, or why it has none.
@@ -237,6 +245,23 @@ fn add_documents(account: &mut Account, index: &mut NumberIndex) {
             };
             let amount = document.get_amount().unwrap_or_default();
             index.add_document(KnownNumber { link, kind, number: document.number, amount, is_open });
+        }
+    }
+    // A credit note or a typed payment may name an invoice that is not posted yet. Its total is unknown.
+    let mut numbers = BTreeSet::new();
+    account.visit_open_credits(|_, credit, _| {
+        let invoices = credit.invoices.iter().filter(|_| credit.origin != CreditOrigin::OwnDebit);
+        numbers.extend(invoices.filter(|number| index.may_be_named(number)).cloned());
+    });
+    for number in numbers {
+        if account.find_own_document(DocumentKind::Invoice, &number).is_none() {
+            index.add_document(KnownNumber {
+                link,
+                kind: NumberKind::Receivable,
+                number,
+                amount: Amount::MAX,
+                is_open: true,
+            });
         }
     }
 }

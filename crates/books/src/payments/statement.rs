@@ -215,7 +215,11 @@ fn classify_rows(
 ) -> BankReport {
     let BankStatement { layout, items: transactions, mut skipped, cancelled, column_layout, .. } = statement;
     let (keys, booked_count) = (list_row_keys(transactions.iter().chain(&cancelled)), transactions.len());
-    let mut items = Vec::with_capacity(booked_count);
+    let empty_rows = skipped.iter().filter(|row| row.amount.is_none() && classifier.is_peer(&row.counterparty));
+    let describe_row = |row: &SkippedItem| {
+        format!("row {} names {:?} and has no amount, so it is skipped", row.row.unwrap_or_default(), row.counterparty)
+    };
+    let (warnings, mut items) = (empty_rows.map(describe_row).collect(), Vec::with_capacity(booked_count));
     for (index, (mut transaction, key)) in transactions.into_iter().chain(cancelled).zip(keys).enumerate() {
         let (parts, is_cancelled) = (classifier.classify(&transaction), index >= booked_count);
         (transaction.other_text, transaction.other_names) = Default::default();
@@ -248,7 +252,7 @@ fn classify_rows(
             }
         }
     }
-    BankReport { layout, items, skipped, proposed_posted_through: None, warnings: Vec::new(), column_layout }
+    BankReport { layout, items, skipped, proposed_posted_through: None, warnings, column_layout }
 }
 
 impl MatchedTransaction {

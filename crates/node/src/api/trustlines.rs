@@ -18,6 +18,7 @@ use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query, Search};
 use crate::calendar::{read_wall_clock, to_timestamp};
 use crate::contacts::{Block, Contacts, WriteOff};
 use crate::profile::list_pending_changes;
+pub use crate::service::ClosedBy;
 use crate::transport::ConnectionStatus;
 
 /// A trustline after the entries that both ends have.
@@ -117,28 +118,6 @@ pub struct Trustline {
     pub synced: bool,
     /// The peer's last protocol violation since the trustline was last synced. Null while its key is blocked.
     pub violation: Option<String>,
-}
-
-/// The firms that have closed their side of a trustline.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-#[expect(missing_docs, reason = "the variants name the firms")]
-pub enum ClosedBy {
-    ThisFirm,
-    OtherFirm,
-    BothFirms,
-}
-
-impl ClosedBy {
-    /// Returns `None` if neither firm has closed the trustline of `view`.
-    pub(crate) fn from_view(view: &TrustlineView<'_>) -> Option<Self> {
-        let peer = &view.record.state.parties[view.side.get_opposite()];
-        match (view.is_side_closed(), peer.has_opened() && !peer.is_open) {
-            (true, true) => Some(Self::BothFirms),
-            (true, false) => Some(Self::ThisFirm),
-            (false, is_peer_closed) => is_peer_closed.then_some(Self::OtherFirm),
-        }
-    }
 }
 
 /// What one firm has set on a trustline.

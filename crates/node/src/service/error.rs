@@ -1,10 +1,11 @@
 //! Why an operation of the service fails.
 
+use serde::{Deserialize, Serialize};
 use sinbrook_books::payments::PaymentError;
 use sinbrook_protocol::ledger::Rejection;
 use sinbrook_protocol::node::{SubmitError, TrustlineView};
+use utoipa::ToSchema;
 
-use crate::api::trustlines::ClosedBy;
 use crate::config::ConfigError;
 use crate::store::StoreError;
 
@@ -119,6 +120,28 @@ impl From<ConfigError> for ServiceError {
         match error {
             ConfigError::Unavailable(_) => Self::new(ErrorCode::Overloaded, error),
             error => Self::internal(error),
+        }
+    }
+}
+
+/// The firms that have closed their side of a trustline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the variants name the firms")]
+pub enum ClosedBy {
+    ThisFirm,
+    OtherFirm,
+    BothFirms,
+}
+
+impl ClosedBy {
+    /// Returns `None` if neither firm has closed the trustline of `view`.
+    pub(crate) fn from_view(view: &TrustlineView<'_>) -> Option<Self> {
+        let peer = &view.record.state.parties[view.side.get_opposite()];
+        match (view.is_side_closed(), peer.has_opened() && !peer.is_open) {
+            (true, true) => Some(Self::BothFirms),
+            (true, false) => Some(Self::ThisFirm),
+            (false, is_peer_closed) => is_peer_closed.then_some(Self::OtherFirm),
         }
     }
 }

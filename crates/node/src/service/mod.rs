@@ -27,7 +27,7 @@ use std::sync::Arc;
 
 pub use bank::{BankOptions, PostedDay};
 pub(crate) use error::explain_refusal;
-pub use error::{ErrorCode, ServiceError};
+pub use error::{ClosedBy, ErrorCode, ServiceError};
 pub(crate) use links::LinkFinder;
 pub use receipt::{QueueReason, Receipt, RequestEffect, SaveState};
 pub use sinbrook_books::payments::AccountView;

@@ -84,6 +84,9 @@ fn posts_nothing_of_files_of_which_one_is_malformed() {
     assert!(message.contains("second") && message.contains("thirty"), "{message}");
     let message = mill.run_failing(&["bank-statement", &first, "--posted-through", &format_day(-1)]);
     assert!(message.contains("after today"), "{message}");
+    let path = write_statement(mill, "third", &[(3, "Bakery,,A"), (3, "Tenant,5,Rent")]);
+    let warning = mill.run_json(&["bank-statement", &path])["warnings"][0].take();
+    assert_eq!(warning, "row 2 names \"Bakery\" and has no amount, so it is skipped");
     assert!(mill.run_failing(&["posted-through", &format_day(1)]).contains("only a bank statement"));
     assert_eq!(firms.get_debt_and_hold(), ["150.00", "0.00"]);
 }
@@ -166,6 +169,32 @@ fn customer_that_was_never_owed_anything_is_asked_before_its_debt_rises() {
         assert!(bakery.run_failing(arguments).contains("raises its own debt"));
     }
     assert_eq!(firms.get_debt_and_hold()[0], "150.00");
+}
+
+#[test]
+fn imports_one_row_without_loading_the_open_rows_of_its_customer() {
+    /// SQLite's caches take less.
+    const MAX_GROWTH_KIBIBYTES: u64 = 8 << 10;
+    let firms = &mut launch_with_bank();
+    let texts = Vec::from_iter((1..=30_000).map(|units| format!("Bakery,-{units},Bread")));
+    let rows = Vec::from_iter(texts.iter().map(|text| (3, &**text)));
+    import_statement(&firms.mill, &[&write_statement(&firms.mill, "large", &rows)]);
+    firms.mill.stop(Signal::TERM);
+    firms.mill.start();
+    let mill = &firms.mill;
+    let read_peak = || -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", mill.get_pid().as_raw_nonzero())).unwrap();
+        status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim_end_matches("kB").trim().parse().ok()).unwrap()
+    };
+    wait_until("the outbox is empty", || mill.get_status().pending_count == 0);
+    let path = write_statement(mill, "small", &[(3, "Bakery,7,Cake")]);
+    // The first parse loads the vocabulary. This import fails before it reads a log.
+    mill.run_failing(&["bank-statement", &path, "--posted-through", &format_day(-1)]);
+    let initial_peak = read_peak();
+    assert_eq!(import_statement(mill, &[&path, "--posted-through", &format_day(3)]), json!(["saved"]));
+    assert_eq!(mill.run_json(&["transfers"])["next_cursor"], "100");
+    let growth = read_peak() - initial_peak;
+    assert!(growth < MAX_GROWTH_KIBIBYTES, "one row and one page raised the peak memory by {growth} KiB");
 }
 
 /// The brewery's `bank.csv` has a booked row of 100, an open one of 33 and a dismissed one of 44.

@@ -71,6 +71,7 @@ fn attributes_by_identifiers_alone() {
         ("2176: only the other's", "import 6 2: 6,Corner Bakery,100,Invoice 1042", "500/400 250/150 ?100 ?100"),
         ("shared transfer", "import 6 2: 6,Holding,750,INV-1041 INV-1042; record 500; record 250 @2", "0/0"),
         ("own reference", "import 6 2: 6,Corner Bakery,300,Standing order 1042", "200/200 250/250"),
+        ("number of a pending credit", "pay P 40 INV-2001; import 6 2: 6,Holding,100,INV-2001", "500/360 250/250 ?100"),
         ("amount alone", "import 6 2: 6,Somebody,250,Thanks", "500/500 250/250"),
     ]);
     assert_scenarios(&setup(["1041", "1042"]), &[
