@@ -98,4 +98,4 @@ def monitor_node(client: AuthenticatedClient) -> None:
     expect_success(store_record.sync(client=client))
     assert expect_success(get_recovery.sync(client=client)).holders
     expect_success(show_phrase.sync(client=client))
-    assert expect_success(download_backup.sync(client=client)).payload.read().startswith(b"SQLite format 3")
+    assert expect_success(download_backup.sync(client=client)).payload.read().startswith(b"age-encryption")

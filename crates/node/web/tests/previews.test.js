@@ -48,7 +48,7 @@ test("applies the meaning of a column to the files that have it", async () => {
   for (const name of ["Collected", "Fetched"]) await mill.page.getByLabel(name).selectOption("paid_amount");
   await mill.clickButton("Confirm columns");
   await mill.waitForText(".totals", "New 3 rows, 92.00");
-  await mill.page.getByText("Options and columns").click();
+  await mill.page.getByText("Options and columns", { exact: true }).click();
   await mill.page.getByLabel("Columns", { exact: true }).fill("paid_amount=Colected");
   await mill.page.keyboard.press("Tab");
   await mill.waitForText(".error", "Colected");

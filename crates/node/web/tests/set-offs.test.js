@@ -130,7 +130,7 @@ test("downloads reports, and one firm's statements without the others' invoices"
   assert.match((await bakery.downloadFile("Download", exportCard)).text, /C-1,1250,.*300\.50/);
   assert.match((await bakery.downloadFile("Download", bakery.getCard("Journal export"))).text, /300\.50/);
   assert.match((await bakery.downloadFile("Download", bakery.getCard("Signed total"))).text, /"cleared": "300\.50"/);
-  assert.match((await bakery.downloadFile("Download backup")).text, /^SQLite format 3/);
+  assert.match((await bakery.downloadFile("Download backup")).text, /^age-encryption/);
 });
 
 test("warns of a set-off whose deadline is near, and names the awaited firm", async () => {

@@ -153,7 +153,9 @@ export function createTrustlineReports(trustlineId) {
 function createBackupCard() {
   const download = () =>
     downloadFile("POST", "/v1/backup", {}, `sinbrook_${new Date().toISOString().slice(0, 10)}.backup`);
-  const note = createNote("One file with the ledger and your private key. Keep it as safe as a bank password.");
+  const note = createNote(
+    "One encrypted file with the ledger and your private key. Restoring it needs your recovery phrase.",
+  );
   return createCard("Backup", note, createForm([], "Download backup", download));
 }
 
