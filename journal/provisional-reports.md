@@ -17,7 +17,7 @@ balance and pays nothing, its finalization does the reverse, a statement changes
 A statement has version 3 only if one of its logs has the rules of version 7. So old statements need no case in `verify`, and a peer of 0.4.0 can verify new ones.
 
 ## Cost
-One trustline with 100,000 invoices, half of them set off. Three alternating runs of 0.4.0 and of this change, on 3 cores of a machine with a load of 68.
+One trustline with 100,000 invoices, half of them set off. Three alternating runs of the release build of 0.4.0 and a profiling build of this change, on 3 cores of a machine with a load of 68.
 
 | Milliseconds | 0.4.0 | Now |
 |---|---|---|
