@@ -32,7 +32,7 @@ pub enum LiftOutput {
     Signal(LinkId, LiftId, Signal),
     /// As the sequencer of a synced trustline, append this entry unless the reservation has ended.
     Settle(LinkId, Settle),
-    /// As the sequencer of a synced trustline, unlock this reservation unless it is unlocked, restores or has ended.
+    /// As the sequencer of a synced trustline, unlock this reservation unless it is unlocked or has ended.
     Unlock(LinkId, LiftId),
     /// The node has reached a verdict.
     Decided(Outcome),

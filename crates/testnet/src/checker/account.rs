@@ -50,9 +50,9 @@ impl Account {
         self.gross_debts[debtor] - self.gross_debts[debtor.get_opposite()]
     }
 
-    /// Returns the most that `debtor` owes over all outcomes of the locked reservations.
+    /// Returns the most that `debtor` owes over all outcomes of the locked reservations and of all restores.
     pub fn get_exposure(&self, debtor: Side) -> i128 {
-        self.get_debt(debtor) + self.lifts.sum_reserved(debtor, false)
+        self.get_debt(debtor) + self.lifts.sum_reserved(debtor, false) + self.lifts.sum_unlocked_restores(debtor)
     }
 
     pub fn get_limit(&self, debtor: Side) -> i128 {
@@ -83,7 +83,8 @@ impl Account {
 
     /// Returns what `upstream` may reserve at the booking time of the current entry.
     pub fn get_capacity(&self, upstream: Side) -> Capacity {
-        let (downstream, exposure) = (upstream.get_opposite(), self.get_exposure(upstream));
+        let (downstream, exposure) =
+            (upstream.get_opposite(), self.get_debt(upstream) + self.lifts.sum_reserved(upstream, false));
         if !self.get_set_off_terms().is_enabled {
             return Capacity { cancel: 0, restore: 0, uncovered: 0 };
         } else if !self.is_version_7() {
@@ -181,7 +182,7 @@ impl Account {
     pub fn reserve(&mut self, upstream: Side, reserve: &Reserve) -> bool {
         let (amount, is_restore) = (i128::from(reserve.amount.0), reserve.direction == Direction::Restore);
         let restored_amount = if is_restore { amount } else { amount.min(self.get_capacity(upstream).uncovered) };
-        self.lifts.reserve(reserve.lift_id, upstream, [amount, restored_amount], self.booked_at)
+        self.lifts.reserve(upstream, reserve, restored_amount, self.booked_at)
     }
 
     /// Ends the reservation of `lift_id`, if it has one. Returns the provisional amount that its commit takes back.
@@ -227,9 +228,10 @@ impl Account {
                 self.items[issuer].release_hold(announcement, HoldReason::Payment);
             }
             DocumentBody::Hold { reason, .. } => {
-                if reason == HoldReason::Payment {
-                    self.lifts.make_due(issuer);
-                    self.finalize_amount(issuer);
+                if reason == HoldReason::Payment || !self.allows_corrections() {
+                    let debtor = reason.get_creditor(issuer).get_opposite();
+                    self.lifts.make_due(debtor);
+                    self.finalize_amount(debtor);
                 }
                 self.items[reason.get_creditor(issuer)].add_hold(number, reason, amount, named)
             }

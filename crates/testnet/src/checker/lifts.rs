@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use sinbrook_protocol::Time;
 use sinbrook_protocol::identity::LiftId;
-use sinbrook_protocol::ledger::{Side, Sides};
+use sinbrook_protocol::ledger::{Direction, Reserve, Side, Sides};
 
 const HOUR_MICROSECONDS: i64 = 3_600_000_000;
 const DAY_MICROSECONDS: i64 = 24 * HOUR_MICROSECONDS;
@@ -17,6 +17,7 @@ pub(super) struct OpenLift {
     pub upstream: Side,
     pub amount: i128,
     pub is_unlocked: bool,
+    is_restore: bool,
     /// The provisional amounts of `upstream` that a commit takes back.
     restored_parts: Parts,
 }
@@ -45,6 +46,11 @@ impl Lifts {
         self.sum_open(upstream, is_unlocked, |lift| lift.amount)
     }
 
+    /// Returns the sum of the unlocked restores of `debtor`, which still count against its limit.
+    pub fn sum_unlocked_restores(&self, debtor: Side) -> i128 {
+        self.sum_open(debtor, true, |lift| if lift.is_restore { lift.amount } else { 0 })
+    }
+
     /// Returns the provisional amount of `debtor` that no reservation holds, and whose cut-off is after `time`.
     pub fn sum_unreserved(&self, debtor: Side, time: Option<Time>) -> i128 {
         self.parts[debtor].iter().filter(|(cut_off, _)| Some(**cut_off) > time).map(|(_, amount)| amount).sum()
@@ -60,21 +66,18 @@ impl Lifts {
         self.sum_provisional(debtor) + self.sum_open(debtor.get_opposite(), false, get_cancelled_amount)
     }
 
-    /// Opens a reservation that takes back `restored_amount`, oldest first. Returns whether `lift_id` is new.
-    pub fn reserve(
-        &mut self,
-        lift_id: LiftId,
-        upstream: Side,
-        [amount, mut restored_amount]: [i128; 2],
-        now: Time,
-    ) -> bool {
+    /// Opens a reservation that takes back `restored_amount`, oldest first. Returns whether its lift had none.
+    pub fn reserve(&mut self, upstream: Side, reserve: &Reserve, mut restored_amount: i128, now: Time) -> bool {
+        let (amount, is_restore) = (reserve.amount.0.into(), reserve.direction == Direction::Restore);
         let mut restored_parts = Parts::new();
         for (&cut_off, part) in self.parts[upstream].range_mut(now.shift(1)..) {
             let taken_amount = restored_amount.min(*part);
             (*part, restored_amount) = (*part - taken_amount, restored_amount - taken_amount);
             restored_parts.insert(cut_off, taken_amount);
         }
-        self.open.insert(lift_id, OpenLift { upstream, amount, is_unlocked: false, restored_parts }).is_none()
+        self.open
+            .insert(reserve.lift_id, OpenLift { upstream, amount, is_unlocked: false, is_restore, restored_parts })
+            .is_none()
     }
 
     /// Returns whether `lift_id` had a locked reservation.

@@ -352,14 +352,12 @@ impl<'a> Replay<'a> {
     }
 
     fn apply_unlock(&mut self, entry: &Entry, lift_id: LiftId) {
-        let edge = self.edge_indexes.get(&lift_id).map(|&index| &mut self.summary.lift_edges[index]);
-        let is_restore = edge.is_some_and(|edge| {
-            edge.unlocked_at = Some(entry.booked_at);
-            edge.is_restore
-        });
-        if !self.account.lifts.unlock(lift_id) || is_restore {
+        if let Some(&index) = self.edge_indexes.get(&lift_id) {
+            self.summary.lift_edges[index].unlocked_at = Some(entry.booked_at);
+        }
+        if !self.account.lifts.unlock(lift_id) {
             let lift = LiftKey::from(lift_id);
-            self.report_violation(Promise::P3, format!("lift {lift} is unlocked without a locked cancel"));
+            self.report_violation(Promise::P3, format!("lift {lift} is unlocked without a locked reservation"));
         }
     }
 

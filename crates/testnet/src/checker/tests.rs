@@ -165,6 +165,7 @@ fn restore_is_valid_only_for_a_provisional_amount_within_the_limit() {
     let document = |body| build_document(Side::Follower, "2", body);
     let hold = |reason| document(DocumentBody::Hold { amount: Amount(1), reason, invoices: Vec::new() });
     let set_off = build_entry(Side::Follower, Operation::SetOff { through_sequence: 5 });
+    let unlock = build_entry(Side::Sequencer, Operation::Unlock(Secret([8; 32]).get_lift_id()));
     let cases = [
         (vec![book_at(23, restore(50))], None),
         (vec![restore(51)], Some("not restorable")),
@@ -180,6 +181,7 @@ fn restore_is_valid_only_for_a_provisional_amount_within_the_limit() {
         (vec![build_invoice(Side::Sequencer, "2", 21), restore(50)], Some("to 1.01")),
         (vec![restore(50), build_invoice(Side::Sequencer, "2", 20)], None),
         (vec![restore(50), build_invoice(Side::Sequencer, "2", 21)], Some("to 1.01")),
+        (vec![restore(50), unlock, build_invoice(Side::Sequencer, "2", 21)], Some("to 1.01")),
         // The follower owes 0.20 with the restore, and is owed 1.01 without it.
         (vec![restore(50), build_payment(131)], Some("to 1.01")),
     ];
@@ -214,7 +216,7 @@ fn new_lift_must_leave_room_for_the_late_commit_of_an_unlocked_one() {
         ring.logs[0].splice(SETTLE_INDEX..SETTLE_INDEX, [unlock(), build_limit(Side::Follower, "2", 10), reserve]);
         assert_eq!(ring.summarize_logs()[0].violations.len(), expected_count);
     }
-    assert_broken(Promise::P3, "without a locked cancel", |ring| ring.logs[0].push(unlock()));
+    assert_broken(Promise::P3, "without a locked reservation", |ring| ring.logs[0].push(unlock()));
 }
 
 #[test]

@@ -25,11 +25,12 @@ use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 use sinbrook_protocol::Time;
 use sinbrook_protocol::node::Statistics;
+use sinbrook_protocol::recovery::LOG_UPLOAD_DELAY;
 use sinbrook_testnet::checker::{FaultHistory, HistoryReport, LogSummary, check_history};
 use sinbrook_testnet::report::compute_percent;
-use sinbrook_testnet::simulator::{Fault, Options, Simulation};
+use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Options, Simulation};
 
-use crate::invariants::{REST_TIMEOUT, check_at_rest, compute_optimum, get_next_cut_off, has_resolved_all};
+use crate::invariants::{REST_TIMEOUT, check_at_rest, compute_optimum, get_next_cut_off, has_resolved_all, list_ends};
 use crate::support::{HOUR, SECOND, SimulationExt};
 use faults::{FaultInjector, Severity};
 use office_hours::OfficeHours;
@@ -134,6 +135,7 @@ impl Scenario {
         while size == NetworkSize::Large && options.link_delay > resolution::MAX_LINK_DELAY {
             options = Options { thread_count, ..draw_options(&mut random) };
         }
+        options.holder_count = if options.seed % 7 < 4 { 3 } else { 0 };
         let firm_counts = match size {
             NetworkSize::Small => 3..choose_value(&mut random, &[6, 12, 12, 12, MAX_SMALL_FIRM_COUNT]) + 1,
             NetworkSize::Large => LARGE_FIRM_COUNTS,
@@ -236,18 +238,35 @@ impl Scenario {
         Ok(())
     }
 
-    /// Checks that every provisional amount becomes final, except in logs that wrong clocks have dated in the future.
+    /// Checks that the provisional amounts become final, except in logs that wrong clocks have dated in the future.
+    /// The set-offs of a cut-off can free debt for new lifts.
     fn check_cut_off(&mut self) -> anyhow::Result<()> {
-        let start = self.simulation.get_time();
+        let (start, earlier_summaries) = (self.simulation.get_time(), self.simulation.summarize_logs());
         run_until_time(&mut self.simulation, get_next_cut_off(start + 3 * HOUR) + HOUR)?;
-        for LogSummary { firm, peer, provisional_amount, .. } in self.simulation.summarize_logs() {
+        for (earlier, summary) in earlier_summaries.iter().zip(self.simulation.summarize_logs()) {
+            let LogSummary { firm, peer, provisional_amount, lift_edges, .. } = summary;
             let is_in_future = self.simulation.get_view(firm, peer).record.state.booked_at > self.simulation.get_time();
             ensure!(
-                provisional_amount.0 == 0 || is_in_future,
+                provisional_amount.0 == 0 || is_in_future || lift_edges != earlier.lift_edges,
                 "cut-off: {provisional_amount} of the debt of firm {peer} to firm {firm} is still provisional"
             );
         }
         Ok(())
+    }
+
+    /// Destroys the disks at both ends of one trustline at once, after the holders have stored the silent network's logs.
+    fn lose_both_disks(&mut self) {
+        let Self { random, simulation, injector, .. } = self;
+        if simulation.get_options().holder_count == 0 || injector.severity == Severity::Single {
+            return;
+        }
+        simulation.run_until_idle(REST_TIMEOUT + LOG_UPLOAD_DELAY);
+        let (firm, peer) = choose_value(random, &list_ends(simulation));
+        for firm in [firm, peer] {
+            let kind = FaultKind::Crash(firm, choose_value(random, &[CrashKind::EmptyDisk, CrashKind::OldDisk(0)]));
+            let fault = Fault { start: simulation.get_time(), duration: draw_duration(random, 10 * SECOND), kind };
+            faults::add_fault(simulation, fault);
+        }
     }
 
     fn run(&mut self) -> anyhow::Result<(Vec<LogSummary>, Counts)> {
@@ -260,6 +279,7 @@ impl Scenario {
         self.check_healing_phase(&mut counts)?;
         self.check_progress()?;
         self.check_cut_off()?;
+        self.lose_both_disks();
         let (summaries, history) = self.check_healing_phase(&mut Counts::new())?;
         let totals = [
             ("committed lifts", history.committed_lift_counts.values().sum()),
