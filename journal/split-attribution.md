@@ -113,7 +113,7 @@ Without the abort after eight silent ping rounds, the lying initiator takes noth
 `twelve_hop_lift_survives_a_pause_at_each_position_and_step` then fails: the edges before the paused node stay reserved. [802](bugs/802.md) shows why no
 rule has both.
 
-A repair afterwards was not built. The split node would pass the secret upstream, and each honest creditor would cancel its
+[unlocked-reservations.md](unlocked-reservations.md) has the later fix. At the time, a repair afterwards was not built. The split node would pass the secret upstream, and each honest creditor would cancel its
 released edge by a new kind of entry.
 
 - The released debt may be paid or held by then. The entry would reverse the balance, possibly beyond a limit, and so must wait for room.

@@ -1,6 +1,6 @@
-# A lying initiator takes the amount from a node that fails in the early window
+# A lying initiator takes the amount from a node that fails during the lift
 
-**Status:** Open. No rule can prevent it while a paused node's loop is released.
+**Status:** Fixed for pauses, crashes and cut links. Open for a node that loses its disk, or gets an old one, during that lift.
 
 **Found by:** The journal and the documents (by models).
 
@@ -8,11 +8,13 @@
 keeps its payable.
 
 **Cause:** Without the paused node, the loop is a path, and the initiator is the only connection between its two arcs. The
-upstream arc sees exactly an honest abort, and the downstream arc an honest commit. The brief demands that both release their
-edges within the pause, so they end differently. The paused node or one of its two neighbours is then split.
+upstream arc sees exactly an honest abort, and the downstream arc an honest commit. The upstream arc aborted after 2 s of silence.
 
-**Fix:** None. [split-attribution.md](../split-attribution.md) has the attempt, and the analysis of a repair afterwards.
+**Fix:** The upstream arc only unlocks its reservations, and can still commit ([unlocked-reservations.md](../unlocked-reservations.md)).
+A node with a recovered lift and no record of forwarding it still answers Cancel with an abort, because it cannot tell a lost record from
+a reservation that arrived while it was down, which is the common case.
 
-**Test:** `lying_initiator_takes_nothing_from_a_firm_that_pauses_for_three_seconds`, expected to fail.
+**Test:** `lying_initiator_takes_nothing_from_a_firm_that_pauses_or_crashes`. `lying_initiator_takes_nothing_from_a_firm_that_loses_its_disk`
+is expected to fail.
 
-**Cost:** None.
+**Cost:** None without faults. On a one-way trustline, a stalled lift's amount stays out of other lifts until the failed node returns.

@@ -142,6 +142,21 @@ fn lying_initiator_takes_nothing_from_a_firm_that_pauses_or_crashes() {
     }
 }
 
+/// Node 3 cannot tell that it has forwarded the lift until node 4 is back, and answers the cancel with an abort.
+#[test]
+#[should_panic(expected = "bug 802")]
+fn lying_initiator_takes_nothing_from_a_firm_that_loses_its_disk() {
+    let (mut ring, secret) = start_attack();
+    let ([firm, downstream], now) = ([3, 4].map(|position| ring.get_firm(position)), ring.simulation.get_time());
+    ring.simulation.switch_clearing(false);
+    ring.simulation.start_fault(FaultKind::Crash(firm, CrashKind::EmptyDisk), SECOND);
+    ring.simulation.start_fault(FaultKind::CutLink(firm, downstream), MINUTE);
+    send_signal(&mut ring, now, [0, 1], secret.get_lift_id(), Signal::Cancel);
+    send_signal(&mut ring, now, [0, HOP_COUNT - 1], secret.get_lift_id(), Signal::Reveal(secret));
+    ring.simulation.run_for(10 * MINUTE);
+    assert!(list_shortfalls(&ring, 0).is_empty(), "bug 802: node 3 has lost the amount");
+}
+
 /// Returns the payables less the receivables of the firms whose neighbours are not the initiator.
 fn list_net_debts(ring: &Ring) -> Vec<Amount> {
     let sum_debts =

@@ -20,7 +20,8 @@ enum Step {
 }
 
 pub struct Recorder {
-    first_arrivals: Arc<Mutex<HashMap<EntryKey, Time>>>,
+    /// When each entry first left a firm (false) and first arrived at one (true).
+    first_times: Arc<Mutex<HashMap<(EntryKey, bool), Time>>>,
 }
 
 pub fn is_tracing() -> bool {
@@ -36,35 +37,42 @@ pub fn trace_frame(time: Time, sender: u32, receiver: u32, frame: &Frame) {
 
 impl Recorder {
     pub fn install(simulation: &mut Simulation) -> Self {
-        let first_arrivals = Arc::new(Mutex::new(HashMap::new()));
+        let first_times = Arc::new(Mutex::new(HashMap::new()));
         for firm in 0..simulation.get_firm_count() {
-            let first_arrivals = Arc::clone(&first_arrivals);
+            let first_times = Arc::clone(&first_times);
             let intercept = move |time: Time, direction, peer: u32, frame: &mut Frame| {
-                if direction == Direction::Outgoing {
-                    return;
+                let is_arrival = direction == Direction::Incoming;
+                if is_arrival {
+                    trace_frame(time, peer, firm, frame);
+                    assert_eq!(wire::decode::<Frame>(&wire::encode(frame)).as_ref(), Ok(&*frame));
                 }
-                trace_frame(time, peer, firm, frame);
-                assert_eq!(wire::decode::<Frame>(&wire::encode(frame)).as_ref(), Ok(&*frame));
                 for (lift, step) in frame.messages.iter().flat_map(list_lift_entries) {
                     let key = (lift, firm.min(peer), firm.max(peer), step);
-                    first_arrivals.lock().unwrap().entry(key).or_insert(time);
+                    first_times.lock().unwrap().entry((key, is_arrival)).or_insert(time);
                 }
             };
             simulation.set_interceptor(firm, Some(Box::new(intercept)));
         }
-        Self { first_arrivals }
+        Self { first_times }
     }
 
     /// Replaces booking times, which come from skewed clocks, by the times at which the entries reached the follower.
+    /// An entry that reached only a duplicate instance has the time at which it was sent.
     pub fn set_true_times(&self, summaries: &mut [LogSummary]) {
-        let first_arrivals = self.first_arrivals.lock().unwrap();
+        let first_times = self.first_times.lock().unwrap();
         for LogSummary { firm, peer, lift_edges, .. } in summaries {
             let (low, high) = (*firm.min(peer), *firm.max(peer));
             for edge in lift_edges {
-                edge.reserved_at = first_arrivals[&(edge.lift, low, high, Step::Reserve)];
-                edge.unlocked_at = first_arrivals.get(&(edge.lift, low, high, Step::Unlock)).copied();
+                let lift = edge.lift;
+                let find_time = |step| {
+                    [true, false]
+                        .into_iter()
+                        .find_map(|is_arrival| first_times.get(&((lift, low, high, step), is_arrival)).copied())
+                };
+                edge.reserved_at = find_time(Step::Reserve).unwrap();
+                edge.unlocked_at = edge.unlocked_at.and_then(|_| find_time(Step::Unlock));
                 if let Some(settlement) = &mut edge.settlement {
-                    settlement.settled_at = first_arrivals[&(edge.lift, low, high, Step::Settle)];
+                    settlement.settled_at = find_time(Step::Settle).unwrap();
                 }
             }
         }
