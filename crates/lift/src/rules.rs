@@ -54,9 +54,6 @@ pub(crate) fn choose_outcome(verdicts: [Verdict; 2]) -> Outcome {
     prevailing_verdict.and_then(Verdict::get_secret).map_or(Outcome::Aborted, Outcome::Committed)
 }
 
-/// Selects a prototype: `abort`, `none` or `repair`.
-static DESIGN: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("DESIGN").unwrap_or_default());
-
 impl Lift {
     /// Returns the secret that the initiator may reveal now, or that it has revealed to its upstream neighbour.
     pub fn find_reveal(&self, now: Time) -> Option<Secret> {
@@ -108,7 +105,7 @@ impl Lift {
         let has_refused = !self.is_recovered() && !self.knows_downstream();
         let has_missed_reveal = !self.is_recovered() && self.is_unrevealed_initiator() && !self.is_reveal_in_time(now);
         let has_poll_ended = schedule.is_last() && self.is_abort_requested() && self.has_peer_polled(Downstream);
-        self.has_peer_aborted(Downstream) || has_refused || has_missed_reveal || has_poll_ended || (*DESIGN == "abort" && self.unlock_time.is_some_and(|time| now >= time))
+        self.has_peer_aborted(Downstream) || has_refused || has_missed_reveal || has_poll_ended
     }
 
     /// The signal table. `has_caught_up` tells for each [`Direction`] whether that trustline is known, and has delivered
@@ -159,7 +156,7 @@ impl Lift {
 
     /// Unlocks the lift once an abort has been requested for the unlock delay. A recovered lift only passes unlocks on.
     pub fn update_unlock(&mut self, now: Time) {
-        let is_waiting = *DESIGN != "none" && self.record.verdict.is_none()
+        let is_waiting = self.record.verdict.is_none()
             && !(self.is_unlocked || self.is_recovered() || self.record.schedule.is_initiator())
             && self.is_abort_requested();
         let unlock_time = self.unlock_time.unwrap_or(now + self.record.schedule.get_unlock_delay());

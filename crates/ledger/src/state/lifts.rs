@@ -73,9 +73,6 @@ pub(super) struct ReservedSums {
     count: usize,
 }
 
-/// Selects a prototype: `abort`, `none` or `repair`.
-static DESIGN: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("DESIGN").unwrap_or_default());
-
 impl TrustlineState {
     /// Returns the sum of the open reservations that would cancel debt of `debtor`, unlocked ones included.
     pub fn get_reserved_amount(&self, debtor: Side) -> Amount {
@@ -160,7 +157,7 @@ impl TrustlineState {
         // What the two firms owe each other is left to a bilateral set-off.
         let spare = (other_clearable - other_lifted - (own_clearable - own_lifted).max(Amount::ZERO)).max(Amount::ZERO);
         let receivable = -debt - self.get_over_limit_amount(upstream).max(Amount::ZERO);
-        let room = self.get_limit(upstream) - debt - if *DESIGN == "repair" { Amount::ZERO } else { reserved.unlocked };
+        let room = self.get_limit(upstream) - debt - reserved.unlocked;
         let cancel = (spare + uncovered).min(receivable).min(room).max(Amount::ZERO);
         // No lift raises a debt above what it would be without the provisional ones.
         let restore = (provisional.get_amount() - other_lifted).min(room) - cancel;
