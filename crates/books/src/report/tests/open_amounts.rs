@@ -97,6 +97,13 @@ fn set_off_of_a_paid_invoice_is_an_overpayment_and_an_old_posted_day_needs_atten
     network.issue_document(1, 0, "B1", build_invoice(10, 60));
     [4, 9].into_iter().for_each(|units| state_open_amounts(&mut network, 1, &[("B1", units)], 0, 0));
     assert_eq!(describe_alerts(&network), ["increase_awaits_approval Bakery 5.00", "outdated_source Bakery 31.00"]);
+
+    // No approval makes more than the invoice's amount clearable, so that part awaits none.
+    state_open_amounts(&mut network, 1, &[("B1", 12)], 0, 0);
+    assert_eq!(network.describe_invoices(0)[2], "B1 12.00 0.00 awaiting_approval");
+    submit_document(&mut network, 0, DocumentBody::ApproveIncrease { invoice: "B1".into(), amount: Amount(1_200) })
+        .unwrap();
+    assert_eq!(network.describe_invoices(0)[2], "B1 12.00 0.00 open");
 }
 
 #[test]
@@ -153,7 +160,10 @@ fn append_random_entry(network: &mut Network, random: &mut Xoshiro256PlusPlus, s
         6 => build_hold(units, [HoldReason::Dispute, HoldReason::Payment][usize::from(step % 2)], &[]),
         7 => build_pending_credit(units, today.add_days(1), &invoice),
         8 => DocumentBody::Finalize,
-        9 => DocumentBody::Amend(vec![Setting::Corrections(step % 4 > 0), Setting::GrantedLimit(Amount(units * 800))]),
+        9 => DocumentBody::Amend(vec![
+            Setting::Corrections(!step.is_multiple_of(4)),
+            Setting::GrantedLimit(Amount(units * 800)),
+        ]),
         10 => DocumentBody::Source { source: Source::Typed, posted_through: None },
         11 if step.is_multiple_of(2) => {
             let numbers = Vec::from_iter((2..sequence).map(|index| format!("D{index}")));
