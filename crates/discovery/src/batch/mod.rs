@@ -115,6 +115,14 @@ impl BatchScheduler {
         }
     }
 
+    /// Floods the news that old excess is moving, unless the node has done so within `interval`.
+    pub fn announce_planning(&self, context: &mut Context, source: Option<LinkId>, interval: Duration) {
+        if context.now - context.planning_at >= interval {
+            context.planning_at = context.now;
+            self.overlay.flood_message(context, source, &DiscoveryMessage::Planning);
+        }
+    }
+
     /// Passes on an idle check that has passed `hop_count` idle nodes, or floods its result.
     ///
     /// False batches would make small amounts wait after trade has ended. One node has too few documents to notice that end.

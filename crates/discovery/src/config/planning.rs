@@ -41,6 +41,11 @@ pub const RETURN_MEMORY: Duration = Duration::from_secs(30);
 /// and younger than this.
 pub const MAX_EXACT_EDGE_COUNT: f64 = 32.0;
 pub const MAX_EXACT_PLANNING_TIME: Duration = Duration::from_secs(20);
+/// On a link with a longer round trip than the first, a push that loses costs one more level for each further such time, up to
+/// the node's rise in this batch divided by the third number.
+pub const MAX_FAST_ROUND_TRIP: Duration = Duration::from_millis(100);
+pub const ROUND_TRIP_PER_SURCHARGE: Duration = Duration::from_millis(4);
+pub const SURCHARGE_DIVISOR: i64 = 24;
 /// For this time after a node has admitted its backlog, excess of this age stops if it is negligible.
 pub const BACKLOG_DURATION: Duration = Duration::from_secs(120);
 pub const MIN_STOP_AGE: u16 = 64;

@@ -76,6 +76,9 @@ pub const MAX_WALK_DELAY: Duration = Duration::from_secs(15);
 /// A link leaves the plan once it has been a dead end for 1 to 1.5 times this long, after all honest reasons have ended. A
 /// lost claim causes dead ends too, and must time out first.
 pub const DEAD_END_TIMEOUT: Duration = Duration::from_secs(60);
+/// A node that pushes old excess floods that at this interval. It postpones the exclusion of a dead end by at most the second time.
+pub const PLANNING_INTERVAL: Duration = Duration::from_secs(40);
+pub const MAX_DEAD_END_TIME: Duration = Duration::from_secs(600);
 /// A link leaves the plan for this time, which doubles with each exclusion up to this many times. A commit halves it.
 pub const EXCLUSION_TIME: Duration = Duration::from_secs(60);
 pub const MAX_EXCLUSION_DOUBLING_COUNT: u32 = 6;

@@ -38,10 +38,6 @@ impl Backoff {
         retry.map_or(Duration::ZERO, |(_, claim_duration)| claim_duration)
     }
 
-    pub fn has_failed_recently(&self, now: Time, link: LinkId) -> bool {
-        self.failures.get(&link).is_some_and(|failures| now - failures.retry_at <= MAX_WAIT)
-    }
-
     pub fn poll_timeout(&self) -> Option<Time> {
         self.retries.first().into_iter().chain(self.exclusions.first()).map(|&(time, _)| time).min()
     }
@@ -85,6 +81,7 @@ impl Search {
     pub(super) fn handle_commit(&mut self, context: &Context, link: LinkId) {
         self.backoff.doubling_counts.entry(link).and_modify(|count| *count = count.saturating_sub(1));
         self.dead_ends.remove_link(link);
+        self.links.update_state(&context.planner, link, |state| state.attempted_at = None);
         self.resume_link(context, link);
     }
 

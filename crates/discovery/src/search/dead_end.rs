@@ -13,16 +13,16 @@ use super::Search;
 use crate::config::*;
 use crate::{Context, DiscoveryMessage, RouteId};
 
-/// The links with a plan that have carried a backtrack since their last commit, and when the node checks them.
+/// The links with a plan that have carried a backtrack since their last commit, with the time of that backtrack and of their next check.
 #[derive(Debug, Default)]
 pub(super) struct DeadEnds {
-    deadlines: BTreeMap<LinkId, Time>,
+    deadlines: BTreeMap<LinkId, (Time, Time)>,
     timers: BTreeSet<(Time, LinkId)>,
 }
 
 impl DeadEnds {
     /// Sets a deadline for `link` unless it has one. It is random, so that the links of one path do not all leave the plan.
-    fn add_link(&mut self, context: &mut Context, link: LinkId) {
+    fn add_link(&mut self, context: &mut Context, link: LinkId, since: Time) {
         // A backlog that has never made the node rise has no alternative, and may be a loop that is too long for a lift.
         let is_bare_backlog = context.planner.get_level() == 0 && context.hold.end == Time::default();
         if context.planner.get_outflow(link).0 == 0 || is_bare_backlog {
@@ -30,14 +30,14 @@ impl DeadEnds {
         }
         self.deadlines.entry(link).or_insert_with(|| {
             let timeout = DEAD_END_TIMEOUT.mul_f64(context.random.random_range(1.0..1.5));
-            let deadline = context.now.max(get_honest_end(context)) + timeout;
+            let deadline = context.now.max(get_honest_end(context, since)) + timeout;
             self.timers.insert((deadline, link));
-            deadline
+            (since, deadline)
         });
     }
 
     pub fn remove_link(&mut self, link: LinkId) {
-        if let Some(deadline) = self.deadlines.remove(&link) {
+        if let Some((_, deadline)) = self.deadlines.remove(&link) {
             self.timers.remove(&(deadline, link));
         }
     }
@@ -47,22 +47,26 @@ impl DeadEnds {
     }
 }
 
-/// Returns the time until which honest dead ends are normal.
-fn get_honest_end(context: &Context) -> Time {
-    context.hold.partial_end.max(context.planner.get_negligible_end()).max(context.planner.risen_at)
+/// Returns the time until which a dead end that has existed `since` this time can be honest.
+fn get_honest_end(context: &Context, since: Time) -> Time {
+    let own_end = context.hold.partial_end.max(context.planner.get_negligible_end()).max(context.planner.risen_at);
+    own_end.max(context.planning_at.min(since.max(own_end) + MAX_DEAD_END_TIME))
 }
 
 impl Search {
     /// Excludes each link that is still a dead end at its deadline.
     pub(super) fn expire_dead_ends(&mut self, context: &mut Context) {
         while let Some(&(_, link)) = self.dead_ends.timers.first().filter(|(deadline, _)| *deadline <= context.now) {
+            let (since, _) = self.dead_ends.deadlines[&link];
             self.dead_ends.remove_link(link);
-            // A loop whose lifts fail has dead ends until its next attempt.
-            if !self.links.get_state(link).is_dead_end() || self.backoff.has_failed_recently(context.now, link) {
+            let state = self.links.get_state(link);
+            if !state.is_dead_end() {
                 continue;
             }
-            if context.now < get_honest_end(context) + DEAD_END_TIMEOUT {
-                self.dead_ends.add_link(context, link);
+            // A loop whose lifts fail has dead ends until its next attempt.
+            let is_retried = state.attempted_at.is_some_and(|time| context.now < time + MAX_WAIT);
+            if is_retried || context.now < get_honest_end(context, since) + DEAD_END_TIMEOUT {
+                self.dead_ends.add_link(context, link, since);
             } else {
                 self.exclude_link(context, link);
                 self.reset_outlying_level(context);
@@ -73,7 +77,7 @@ impl Search {
     /// Closes `link` until the next report, and returns a walk to `visit_id` if the creditor has that visit.
     pub(super) fn send_backtrack(&mut self, context: &mut Context, link: LinkId, visit_id: RouteId) {
         self.links.update_state(&context.planner, link, |state| state.is_payable_closed = true);
-        self.dead_ends.add_link(context, link);
+        self.dead_ends.add_link(context, link, context.now);
         context.send_message(link, DiscoveryMessage::Backtrack(visit_id));
     }
 
@@ -82,7 +86,7 @@ impl Search {
         if self.links.find_closed_payable().is_none() {
             self.links.update_state(&context.planner, link, |state| state.is_receivable_closed = true);
         }
-        self.dead_ends.add_link(context, link);
+        self.dead_ends.add_link(context, link, context.now);
         self.resume_walk(context, link, visit_id);
     }
 

@@ -269,7 +269,6 @@ fn histories_of_regression_seeds_keep_every_promise() {
 }
 
 #[test]
-#[should_panic(expected = "bug 510")]
 fn burst_among_400_firms_of_an_open_seed_keeps_p5() {
     History::new(16_004_317).run().expect("bug 510");
 }
