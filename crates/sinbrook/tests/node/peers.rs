@@ -87,6 +87,10 @@ fn replaces_a_half_open_connection_of_a_node_without_an_inbound_address() {
     }
 }
 
+fn is_set_off(content: &EntryContent) -> bool {
+    matches!(content, EntryContent::SetOff { .. })
+}
+
 #[test]
 fn agrees_on_one_connection_when_both_ends_dial_at_once() {
     let (mut nodes, trustline) = launch_pair();
@@ -97,7 +101,8 @@ fn agrees_on_one_connection_when_both_ends_dial_at_once() {
         nodes.iter_mut().for_each(TestNode::spawn);
         wait_for_agreement(&nodes[0], &nodes[1], trustline);
         nodes[round % 2].post_invoice(trustline, &round.to_string(), "1.00").unwrap();
-        assert_eq!(wait_for_agreement(&nodes[0], &nodes[1], trustline).len(), 3 + round);
+        let entries = wait_for_agreement(&nodes[0], &nodes[1], trustline);
+        assert_eq!(entries.iter().filter(|entry| !is_set_off(&entry.content)).count(), 3 + round);
     }
 }
 
@@ -109,9 +114,8 @@ fn queues_invoices_while_one_end_is_isolated() {
     assert_eq!(sequencer.post_invoice(trustline, "1", "1.00").unwrap(), "queued");
     assert_eq!(follower.post_invoice(trustline, "1", "1.00").unwrap(), "queued");
     follower.send_signal(Signal::USR2);
-    // The follower's proposal has stalled, so a `mature` entry makes its set-off.
     let entries = wait_for_agreement(&sequencer, &follower, trustline);
-    assert_eq!(entries.iter().filter(|entry| entry.content != EntryContent::Mature).count(), 2 + 2);
+    assert_eq!(entries.iter().filter(|entry| !is_set_off(&entry.content)).count(), 2 + 2);
     assert!(entries.len() <= 2 + 2 + 1);
     wait_until("both invoices are set off", || {
         list_field(&follower, "/v1/invoices", "remainder") == json!(["0.00", "0.00"])
