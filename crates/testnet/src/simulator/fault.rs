@@ -168,6 +168,12 @@ impl Simulation {
         })
     }
 
+    /// Makes `firm` unblock `peer` now, and records the block as a fault since `start`.
+    pub fn extend_block(&mut self, firm: u32, peer: u32, start: Time) {
+        self.set_key_policy(firm, self.get_neighbour(firm, peer).trustline, KeyPolicy::default());
+        self.faults.push(Fault { start, duration: self.now - start, kind: FaultKind::BlockKey(firm, peer) });
+    }
+
     /// Returns every fault that was added.
     pub fn get_faults(&self) -> &[Fault] {
         &self.faults

@@ -199,11 +199,30 @@ impl Scenario {
         self.simulation.get_faults().iter().map(Fault::get_end).max().unwrap_or_default()
     }
 
+    /// A firm that loses its disk before its holders have an unblock gets the block back. Its owner ends that again.
+    fn repeat_lost_unblocks(&mut self) {
+        let simulation = &mut self.simulation;
+        for (firm, peer) in list_ends(simulation) {
+            let block = simulation.get_faults().iter().rfind(|fault| fault.kind == FaultKind::BlockKey(firm, peer));
+            let has_lost_disk =
+                simulation.get_faults().iter().any(|fault| fault.kind.get_rolled_back_firm() == Some(firm));
+            if let Some(start) = block.map(|fault| fault.start).filter(|_| has_lost_disk)
+                && simulation.get_link(firm, peer).is_some()
+                && simulation.get_view(firm, peer).is_blocked
+            {
+                simulation.extend_block(firm, peer, start);
+                simulation.run_until_idle(REST_TIMEOUT);
+            }
+        }
+    }
+
     /// Waits for the faults to end and the network to fall silent, and checks everything that happened.
     fn check_healing_phase(&mut self, counts: &mut Counts) -> anyhow::Result<(Vec<LogSummary>, HistoryReport)> {
         let healed_at = self.get_heal_time();
         run_until_time(&mut self.simulation, healed_at)?;
         self.simulation.run_until_idle(REST_TIMEOUT);
+        self.repeat_lost_unblocks();
+        let healed_at = self.get_heal_time();
         let mut summaries = self.simulation.summarize_logs();
         self.recorder.set_true_times(&mut summaries);
         // Which firms may be split after a week depends on the lift, so `check_splits` decides that.
