@@ -82,6 +82,8 @@ fn check_end(simulation: &Simulation, firm: u32, peer: u32) -> anyhow::Result<()
     }
     let view = node.get_trustline(link);
     ensure!(view.is_synced, "recovery: firm {firm} is not synced with firm {peer}");
+    let is_confirmed = !node.is_restored() || !simulation.get_options().confirms_restores;
+    ensure!(is_confirmed, "recovery: firm {firm} is still in restored mode");
     ensure!(view.pending_count == 0, "recovery: firm {firm} has unsaved documents for firm {peer}");
     ensure!(node.get_statistics().open_lift_count == 0, "recovery: firm {firm} has an open lift");
     let (outflow, inflow) = (node.get_discovery().get_outflow(link), -peer_node.get_discovery().get_outflow(peer_link));
