@@ -199,14 +199,14 @@ impl Scenario {
         self.simulation.get_faults().iter().map(Fault::get_end).max().unwrap_or_default()
     }
 
-    /// A firm that loses its disk before its holders have an unblock gets the block back. Its owner ends that again.
+    /// A crash can lose an unblock that the disk or the holders do not have yet. The owner then repeats it.
     fn repeat_lost_unblocks(&mut self) {
         let simulation = &mut self.simulation;
         for (firm, peer) in list_ends(simulation) {
             let block = simulation.get_faults().iter().rfind(|fault| fault.kind == FaultKind::BlockKey(firm, peer));
-            let has_lost_disk =
-                simulation.get_faults().iter().any(|fault| fault.kind.get_rolled_back_firm() == Some(firm));
-            if let Some(start) = block.map(|fault| fault.start).filter(|_| has_lost_disk)
+            let has_crashed =
+                simulation.get_faults().iter().any(|fault| matches!(fault.kind, FaultKind::Crash(other, _) | FaultKind::Duplicate(other, _) if other == firm));
+            if let Some(start) = block.map(|fault| fault.start).filter(|_| has_crashed)
                 && simulation.get_link(firm, peer).is_some()
                 && simulation.get_view(firm, peer).is_blocked
             {
