@@ -71,8 +71,8 @@ impl Service {
         self: &Arc<Self>,
         options: &ImportOptions,
     ) -> Result<ImportContext, E> {
+        let has_chosen_source = self.get_source().await?.is_chosen;
         let accounts = self.read_accounts().await;
-        self.recover_source(&accounts).await?;
         let (mut booked_export, mut booked_sequences) = Default::default();
         let attested_exports = options.parse_booked_exports()?;
         if options.complete || attested_exports.is_some() {
@@ -89,7 +89,7 @@ impl Service {
             accounts,
             names: [&self.config.name].into_iter().chain(&self.config.registration_number).cloned().collect(),
             now: read_wall_clock(),
-            has_chosen_source: contacts.source.is_some(),
+            has_chosen_source,
             has_collection_answer: contacts.has_collection_answer,
             booked_export,
             booked_sequences,

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::ledger::{Document, DocumentBody, Exclusion, MAX_NAMED_INVOICES, Source};
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, Exclusion, MAX_NAMED_INVOICES, Source};
+use sinbrook_protocol::node::TrustlineView;
 use sinbrook_protocol::{LinkId, Node, TrustlineId};
 use utoipa::ToSchema;
 
-use super::{AccountView, Receipt, Service, ServiceError};
-use crate::calendar::read_wall_clock;
+use super::{Receipt, Service, ServiceError};
+use crate::calendar::{read_wall_clock, to_civil_date};
 use crate::contacts::Contacts;
 
 /// The least time between two searches for trustlines that lack the firm's source.
@@ -61,17 +62,32 @@ pub struct ExclusionRequest {
 }
 
 impl Service {
-    /// Returns the firm's source.
+    /// Returns the firm's source. It takes that from the logs if the owner's choice is lost with the disk.
     pub async fn get_source(self: &Arc<Self>) -> Result<SourceStatus, ServiceError> {
-        let accounts = self.read_accounts().await;
-        self.recover_source(&accounts).await?;
+        let read_accounts = |node: &Node| -> Vec<_> {
+            let read_account = |view: TrustlineView| {
+                let account = view.record.state.get_account(view.side);
+                (account.source, account.posted_through.map(to_civil_date), view.record.ledger_version)
+            };
+            node.iter_links().map(|link| read_account(node.get_trustline(link))).collect()
+        };
+        let accounts = self.engine.look_up(read_accounts).await;
+        let latest = accounts.iter().filter(|(source, ..)| *source != Source::Typed).max_by_key(|(_, day, _)| *day);
+        if let Some(&(source, day, _)) = latest.filter(|_| self.contacts.get().source.is_none()) {
+            let store_source = move |contacts: &mut Contacts| {
+                (contacts.source, contacts.bank_posted_through) = (Some(source), day.filter(|_| source == Source::Bank));
+                Ok::<_, ServiceError>(())
+            };
+            self.contacts.update(store_source).await?;
+            self.follow_source();
+        }
         let firm = self.get_firm_view();
         Ok(SourceStatus {
             source: firm.source,
             is_chosen: self.contacts.get().source.is_some(),
             from: firm.bank_from.filter(|_| firm.source == Source::Bank),
-            posted_through: accounts.iter().filter_map(|account| account.get_source().1).max(),
-            old_peer_count: accounts.iter().filter(|account| account.ledger_version < 7).count(),
+            posted_through: accounts.iter().filter_map(|(_, day, _)| *day).max(),
+            old_peer_count: accounts.iter().filter(|(.., ledger_version)| *ledger_version < 7).count(),
         })
     }
 
@@ -90,7 +106,11 @@ impl Service {
         self.contacts.update(store_source).await?;
         let document = Document { number: format_unique_number("source"), ..self.get_firm_view().build_source() };
         let mut accounts = self.read_accounts().await;
-        accounts.retain(|account| account.ledger_version >= 7 && account.get_source().0 != source);
+        // A queued statement would make the source books.
+        let is_statement = |document: &Document| source != Source::Books && document.get_kind() == DocumentKind::Statement;
+        accounts.retain(|account| {
+            account.ledger_version >= 7 && (account.get_source().0 != source || account.queued_documents.iter().any(is_statement))
+        });
         let documents: Vec<_> = accounts.iter().map(|account| (account.link, document.clone())).collect();
         let results = self.submit_plan(guard, documents).await?;
         if status.source == Source::Typed {
@@ -102,22 +122,6 @@ impl Service {
             }
             None => self.get_source().await,
         }
-    }
-
-    /// Takes the source from the logs if the firm's choice is lost with its disk.
-    pub(super) async fn recover_source(self: &Arc<Self>, accounts: &[AccountView]) -> Result<(), ServiceError> {
-        let sources = accounts.iter().map(AccountView::get_source).filter(|(source, _)| *source != Source::Typed);
-        let Some((source, day)) = sources.max_by_key(|(_, day)| *day).filter(|_| self.contacts.get().source.is_none())
-        else {
-            return Ok(());
-        };
-        let store_source = move |contacts: &mut Contacts| {
-            (contacts.source, contacts.bank_posted_through) = (Some(source), day.filter(|_| source == Source::Bank));
-            Ok::<_, ServiceError>(())
-        };
-        self.contacts.update(store_source).await?;
-        self.follow_source();
-        Ok(())
     }
 
     /// Gives the firm's source to each trustline that is opened, or whose peer upgrades, until that source is `typed`.

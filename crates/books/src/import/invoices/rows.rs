@@ -332,7 +332,8 @@ impl<'a> RowReader<'a> {
             return Err(row.create_error("neither a column nor a heading above it names its customer"));
         }
         if number.is_empty() || item.counterparty.is_empty() {
-            let field = if number.is_empty() { Field::Number } else { Field::Counterparty };
+            let party_field = if self.cells.has_field(Field::Counterparty) { Field::Counterparty } else { Field::AccountCode };
+            let field = if number.is_empty() { Field::Number } else { party_field };
             return Err(self.cells.create_error(row, field, "it is empty"));
         }
         if number.contains("E+") && number.replace(',', ".").parse::<f64>().is_ok() {
@@ -466,8 +467,11 @@ fn has_total_label(row: &Row) -> bool {
 /// Returns whether the first row is a heading, and a later one its total, as `Total Corner Bakery` is.
 fn has_group_total(cells: &CellReader) -> bool {
     let mut rows = cells.table.read_rows().map_while(Result::ok);
-    let Some(heading) = rows.next().filter(is_heading_row).map(|row| row.join_cells()) else { return false };
-    rows.any(|row| has_total_label(&row) && row.get_cells().next().is_some_and(|cell| cell.ends_with(&heading)))
+    let Some(first_row) = rows.next().filter(|row| row.get_cells().filter(|cell| !is_blank(cell)).count() == 1) else {
+        return false;
+    };
+    let heading = first_row.join_cells();
+    rows.any(|row| row.get_cells().any(|cell| cell.ends_with(&heading) && VOCABULARY.is_total_label(cell)))
 }
 
 /// Makes the supplier the counterparty of a list of payables, and returns the column of the supplier's numbers.

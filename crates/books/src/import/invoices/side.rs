@@ -82,8 +82,11 @@ impl SideEvidence {
     fn read_rows(&mut self, cells: &CellReader, mapping: &ColumnMapping, own_words: Option<&HashSet<String>>) {
         let (mut headings, mut previous_type) = (Vec::new(), String::new());
         let (mut has_credit_suffix, mut has_debit) = (false, false);
+        // A lone value in such a column continues the document above it.
+        let first_field = cells.table.get_header().list_columns().next().and_then(|column| cells.find_field(column));
+        let has_headings = first_field.is_none_or(|field| field < Field::Quantity);
         for row in cells.table.read_rows().map_while(Result::ok) {
-            if is_heading_row(&row) {
+            if has_headings && is_heading_row(&row) {
                 headings.truncate(MAX_UNKNOWN_TEXT_COUNT);
                 headings.push(row.join_cells());
             }
@@ -195,6 +198,7 @@ fn is_neutral_text(title: &str, words: &[String]) -> bool {
     let is_neutral = |word: &&String| {
         word.chars().count() == 1
             || [&lists.title_words, &lists.legal_forms, &lists.total].iter().any(|list| list.contains(word))
+            || VOCABULARY.invoice_columns.values().any(|names| names.contains(word))
             || VOCABULARY.find_month(word).is_some()
             || VOCABULARY.get_status(word) != RowStatus::Unknown
             || is_common_currency_code(&word.to_uppercase())

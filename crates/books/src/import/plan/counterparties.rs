@@ -50,8 +50,10 @@ impl Planner<'_> {
                 result = Err(RowError::new("ambiguous_counterparty", message));
             }
             let result = result.map_err(Arc::new);
+            let is_stranger = result.as_ref().is_err_and(|error| error.code == "unknown_counterparty");
             for index in indexes {
-                results[index] = self.check_item(rows[index].item).map_err(Arc::new).and(result.clone());
+                let check = if is_stranger && self.is_statement(side) { Ok(()) } else { self.check_item(rows[index].item) };
+                results[index] = check.map_err(Arc::new).and(result.clone());
             }
         }
         Ok(results)

@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 
 use jiff::civil::Date;
 use sinbrook_protocol::LinkId;
-use sinbrook_protocol::ledger::{Document, DocumentBody, Rejection, Setting, Source};
+use sinbrook_protocol::ledger::{Document, DocumentBody, Rejection, Setting, Side, Source};
 
 use self::counterparties::LinkResult;
 use self::draft::{AccountDraft, DraftReader};
@@ -32,6 +32,7 @@ use self::report::{RowEffect, RowResult};
 use super::item::ItemStatus;
 use super::matching::CounterpartyIndex;
 use super::{FileSide, ImportError, ImportItem, ImportState, ParsedFile, RowError};
+use crate::calendar::to_civil_date;
 use crate::payments::{AccountView, FirmView, LogReader};
 
 const COVERED_REASON: &str = "it is dated within the last complete export, which states what is open of it";
@@ -157,21 +158,37 @@ impl<'a> Planner<'a> {
         if planner.complete_sides.iter().any(|side| planner.is_statement(*side)) {
             let lacks_export = options.set_offs_through.is_none() && context.booked_export.is_some();
             planner.attestation = Some(Attestation {
-                posted_through: options.posted_through.unwrap_or(today.yesterday().unwrap_or(today)),
+                posted_through: options.posted_through.unwrap_or_else(|| planner.propose_posted_day()),
                 set_off_export: context.booked_export.clone(),
                 is_proposal: options.posted_through.is_none() || lacks_export,
             });
         }
-        planner.find_option_error().map_or(Ok(planner), |message| Err(ImportError::Option(message)))
+        let has_receivables = files.iter().any(|file| file.get_side() == FileSide::Receivables);
+        planner.find_option_error(has_receivables).map_or(Ok(planner), |message| Err(ImportError::Option(message)))
     }
 
-    fn find_option_error(&self) -> Option<String> {
+    /// Returns yesterday, or today if the last statement of one of the complete sides has attested that.
+    fn propose_posted_day(&self) -> Date {
+        let list_days = |account: &'a AccountView| {
+            let saved = Side::ALL.into_iter().filter_map(|creditor| account.state.get_account(creditor).statements[account.side]);
+            let queued = account.queued_documents.iter().filter_map(|document| match &document.body {
+                DocumentBody::Statement(part) => Some(part.header),
+                _ => None,
+            });
+            let headers = saved.chain(queued).filter(|header| self.complete_sides.iter().any(|side| side.get_list() == header.list));
+            headers.map(|header| to_civil_date(header.posted_through))
+        };
+        self.context.accounts.iter().flat_map(list_days).chain(self.today.yesterday()).max().unwrap_or(self.today)
+    }
+
+    fn find_option_error(&self, has_receivables: bool) -> Option<String> {
         let ImportOptions { complete, posted_through, next_payment_run, .. } = *self.options;
         Some(match (posted_through, next_payment_run) {
             _ if complete && self.complete_sides.is_empty() => {
                 "complete needs a CSV export of the open items, because an e-invoice shows no later payment".into()
             }
             (Some(day), _) if day > self.today => format!("posted_through {day} is after today, {} in UTC", self.today),
+            (Some(_), _) if !self.has_statement() && !has_receivables => "with payables, posted_through needs --complete".into(),
             (Some(_), _) if !self.has_statement() && self.source == Source::Books => {
                 "with the source books, posted_through needs --complete and an export of all open items".into()
             }

@@ -59,6 +59,13 @@ impl Planner<'_> {
                 _ => {}
             }
         }
+        // Otherwise a firm's other name would close all of its invoices.
+        let mut errors = rows.iter().zip(links).filter_map(|(row, link)| Some((row, link.as_ref().err()?)));
+        if let Some((row, error)) = errors.find(|(row, error)| self.is_statement(row.side) && error.code == "other_seller")
+            && links.iter().all(Result::is_err)
+        {
+            return Err(create_row_error(row.item, &error.message));
+        }
         let mut payments =
             files.iter().filter(|file| self.is_statement(file.get_side())).flat_map(ParsedFile::list_hidden_payments);
         let has_trustline = |item: &ImportItem| {

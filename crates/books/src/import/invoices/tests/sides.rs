@@ -22,7 +22,7 @@ fn read_side(text: &str, query: &str, layouts: &mut ConfirmedLayouts) -> Result<
 fn takes_a_file_for_receivables_if_its_titles_are_understood() {
     let titles = "Stone Mill Ltd\nOpen Invoices|Bills Receivable|Müller & Söhne\nA/R Aging Detail|As of January 9, 2027|\
                   Ageing by due date|Offene Posten per 09.01.2027|Printed by: Ann|# Source: Lakeside|Lakeside report|\
-                  All amounts in EUR|sep=,";
+                  All amounts in EUR|Details,,Values|sep=,";
     for title in titles.split('|') {
         let result = read_side(&format!("{title}\n{PARTY_TABLE}"), "", &mut [].into());
         assert_eq!(result.as_deref(), Ok("receivables, Invoice 77 Nord 500.00"), "{title}");
@@ -49,6 +49,12 @@ fn requires_the_side_of_any_other_file_once() {
             assert_eq!(read_side(&text, query, layouts).as_deref(), Ok("payables, Invoice 77 Nord 500.00"), "{text}");
         }
     }
+}
+
+#[test]
+fn takes_a_further_line_of_a_description_for_no_heading() {
+    let result = read_side("Description,Name,Number,Amount\nRye,Nord,1,5\nRolls,,,\nOats,Nord,2,6\n", "", &mut [].into());
+    assert_eq!(result.as_deref(), Ok("receivables, Invoice 1 Nord 5.00, Invoice 2 Nord 6.00"));
 }
 
 #[test]
