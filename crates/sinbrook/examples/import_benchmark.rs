@@ -76,6 +76,12 @@ impl Node {
         Ok(response["items"][0]["trustline_id"].as_str().with_context(|| response.to_string())?.into())
     }
 
+    /// Returns the process's CPU time so far. A clock tick is 10 ms on Linux.
+    fn read_cpu_seconds(&self) -> Result<f64> {
+        let status = fs::read_to_string(format!("/proc/{}/stat", self.process.id()))?;
+        Ok(status.split(' ').skip(13).take(2).map(str::parse::<f64>).sum::<Result<f64, _>>()? / 100.0)
+    }
+
     /// Returns the value of `field` in the process's status, in MB.
     fn read_memory(&self, field: &str) -> Result<u64> {
         let status = fs::read_to_string(format!("/proc/{}/status", self.process.id()))?;
@@ -139,6 +145,7 @@ fn main() -> Result<()> {
     {
         let sum = write_export(&path, customer_count, week)?;
         let mut command = build_command(&["import", "--complete", "--posted-through", &today], &hub.directory)?;
+        let old_cpu_seconds = hub.read_cpu_seconds()?;
         let (started_at, mut import, mut private_memory) =
             (Instant::now(), command.arg(&path).args(options).spawn()?, 0);
         wait_until("the import ends", || {
@@ -147,7 +154,10 @@ fn main() -> Result<()> {
         })?;
         ensure!(import.wait()?.success(), "the {label} fails");
         let (seconds, peak_memory) = (started_at.elapsed().as_secs_f64(), hub.read_memory("VmHWM")?);
-        println!("{label}: {seconds:.2} s, {private_memory} MB private, {peak_memory} MB resident at the peak so far");
+        let cpu_seconds = hub.read_cpu_seconds()? - old_cpu_seconds;
+        println!(
+            "{label}: {seconds:.2} s, {cpu_seconds:.2} s of CPU, {private_memory} MB private, {peak_memory} MB resident at the peak so far"
+        );
         if options.is_empty() && online_count >= customer_count {
             let sum_balances = || {
                 hub.client

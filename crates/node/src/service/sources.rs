@@ -75,7 +75,8 @@ impl Service {
         let latest = accounts.iter().filter(|(source, ..)| *source != Source::Typed).max_by_key(|(_, day, _)| *day);
         if let Some(&(source, day, _)) = latest.filter(|_| self.contacts.get().source.is_none()) {
             let store_source = move |contacts: &mut Contacts| {
-                (contacts.source, contacts.bank_posted_through) = (Some(source), day.filter(|_| source == Source::Bank));
+                (contacts.source, contacts.bank_posted_through) =
+                    (Some(source), day.filter(|_| source == Source::Bank));
                 Ok::<_, ServiceError>(())
             };
             self.contacts.update(store_source).await?;
@@ -107,9 +108,11 @@ impl Service {
         let document = Document { number: format_unique_number("source"), ..self.get_firm_view().build_source() };
         let mut accounts = self.read_accounts().await;
         // A queued statement would make the source books.
-        let is_statement = |document: &Document| source != Source::Books && document.get_kind() == DocumentKind::Statement;
+        let is_statement =
+            |document: &Document| source != Source::Books && document.get_kind() == DocumentKind::Statement;
         accounts.retain(|account| {
-            account.ledger_version >= 7 && (account.get_source().0 != source || account.queued_documents.iter().any(is_statement))
+            account.ledger_version >= 7
+                && (account.get_source().0 != source || account.queued_documents.iter().any(is_statement))
         });
         let documents: Vec<_> = accounts.iter().map(|account| (account.link, document.clone())).collect();
         let results = self.submit_plan(guard, documents).await?;

@@ -332,7 +332,8 @@ impl<'a> RowReader<'a> {
             return Err(row.create_error("neither a column nor a heading above it names its customer"));
         }
         if number.is_empty() || item.counterparty.is_empty() {
-            let party_field = if self.cells.has_field(Field::Counterparty) { Field::Counterparty } else { Field::AccountCode };
+            let party_field =
+                if self.cells.has_field(Field::Counterparty) { Field::Counterparty } else { Field::AccountCode };
             let field = if number.is_empty() { Field::Number } else { party_field };
             return Err(self.cells.create_error(row, field, "it is empty"));
         }

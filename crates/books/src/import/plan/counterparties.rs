@@ -52,7 +52,8 @@ impl Planner<'_> {
             let result = result.map_err(Arc::new);
             let is_stranger = result.as_ref().is_err_and(|error| error.code == "unknown_counterparty");
             for index in indexes {
-                let check = if is_stranger && self.is_statement(side) { Ok(()) } else { self.check_item(rows[index].item) };
+                let check =
+                    if is_stranger && self.is_statement(side) { Ok(()) } else { self.check_item(rows[index].item) };
                 results[index] = check.map_err(Arc::new).and(result.clone());
             }
         }

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sinbrook_protocol::identity::Authenticator;
 use sinbrook_protocol::ledger::{
-    Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, Entry, EntryRules, History, HoldReason, Item,
-    ItemEvent, Operation, Origin, Position, Queue, RULES_VERSION, Rejection, Row, RowTable, Side, TrustlineState,
+    AccountSummary, Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, Entry, EntryRules, History,
+    HoldReason, Item, ItemEvent, ItemList, Operation, Origin, Position, Queue, RULES_VERSION, Rejection, Row, RowTable,
+    Side, TrustlineState,
 };
 use sinbrook_protocol::{Amount, Time};
 
@@ -119,6 +120,13 @@ impl<'a> AccountDraft<'a> {
         self.state.get_debt(self.account.side.get_opposite())
     }
 
+    /// Returns what a statement of `list` can change.
+    pub fn summarize(&self, list: ItemList) -> (AccountSummary, [Amount; 2], usize) {
+        let creditor = list.get_creditor(self.account.side);
+        let amounts = [self.get_balance(), self.state.get_clearable_amount(creditor.get_opposite(), self.now)];
+        (self.state.get_account(creditor), amounts, self.history.adjusted_count)
+    }
+
     /// Returns the number of items whose remainder the planned statements have changed.
     pub fn get_adjusted_count(&self) -> usize {
         self.history.adjusted_count
@@ -140,9 +148,18 @@ impl<'a> AccountDraft<'a> {
 
     /// Returns the number and the sequence number of each document of `issuer` and `kind`, in the order of the log.
     pub fn list_numbers(&self, issuer: Side, kind: DocumentKind) -> Vec<(String, u64)> {
-        let mut numbers = self.history.stored.list_numbers(issuer, kind, "", MAX_READ_COUNT);
+        self.list_prefixed_numbers(issuer, kind, "")
+    }
+
+    /// Does the same for the numbers that start with `prefix`.
+    pub fn list_prefixed_numbers(&self, issuer: Side, kind: DocumentKind, prefix: &str) -> Vec<(String, u64)> {
+        let mut numbers = self.history.stored.list_numbers(issuer, kind, prefix, MAX_READ_COUNT);
         numbers.retain(|(_, sequence)| *sequence <= self.history.entry_count);
-        let added = self.history.documents.iter().filter(|(key, _)| (key.issuer, key.kind) == (issuer, kind));
+        let added = self
+            .history
+            .documents
+            .iter()
+            .filter(|(key, _)| (key.issuer, key.kind) == (issuer, kind) && key.number.starts_with(prefix));
         numbers.extend(added.map(|(key, record)| (key.number.clone(), record.sequence)));
         numbers.sort_unstable_by_key(|(_, sequence)| *sequence);
         numbers

@@ -170,12 +170,16 @@ impl<'a> Planner<'a> {
     /// Returns yesterday, or today if the last statement of one of the complete sides has attested that.
     fn propose_posted_day(&self) -> Date {
         let list_days = |account: &'a AccountView| {
-            let saved = Side::ALL.into_iter().filter_map(|creditor| account.state.get_account(creditor).statements[account.side]);
+            let saved = Side::ALL
+                .into_iter()
+                .filter_map(|creditor| account.state.get_account(creditor).statements[account.side]);
             let queued = account.queued_documents.iter().filter_map(|document| match &document.body {
                 DocumentBody::Statement(part) => Some(part.header),
                 _ => None,
             });
-            let headers = saved.chain(queued).filter(|header| self.complete_sides.iter().any(|side| side.get_list() == header.list));
+            let headers = saved
+                .chain(queued)
+                .filter(|header| self.complete_sides.iter().any(|side| side.get_list() == header.list));
             headers.map(|header| to_civil_date(header.posted_through))
         };
         self.context.accounts.iter().flat_map(list_days).chain(self.today.yesterday()).max().unwrap_or(self.today)
@@ -188,7 +192,9 @@ impl<'a> Planner<'a> {
                 "complete needs a CSV export of the open items, because an e-invoice shows no later payment".into()
             }
             (Some(day), _) if day > self.today => format!("posted_through {day} is after today, {} in UTC", self.today),
-            (Some(_), _) if !self.has_statement() && !has_receivables => "with payables, posted_through needs --complete".into(),
+            (Some(_), _) if !self.has_statement() && !has_receivables => {
+                "with payables, posted_through needs --complete".into()
+            }
             (Some(_), _) if !self.has_statement() && self.source == Source::Books => {
                 "with the source books, posted_through needs --complete and an export of all open items".into()
             }
@@ -299,7 +305,11 @@ impl<'a> Planner<'a> {
                 new_invoice_count: draft.new_invoice_count,
                 adjusted_count: draft.get_adjusted_count(),
                 payable_amount,
-                state: if indexes.is_empty() { ImportState::AlreadySaved } else { ImportState::New },
+                state: match (indexes.is_empty(), account.queued_documents.is_empty()) {
+                    (true, true) => ImportState::AlreadySaved,
+                    (true, false) => ImportState::Queued,
+                    (false, _) => ImportState::New,
+                },
                 error: None,
             });
             plan.account_documents.push(indexes);

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::encoding::encode;
 use sinbrook_protocol::ledger::{
-    Document, DocumentBody, ItemList, Rejection, Statement, StatementHeader, StatementRow,
+    Document, DocumentBody, DocumentKind, ItemList, Rejection, Statement, StatementHeader, StatementRow,
 };
+use sinbrook_protocol::{Amount, Digest};
 
 use super::counterparties::LinkResult;
 use super::draft::AccountDraft;
@@ -61,7 +62,8 @@ impl Planner<'_> {
         }
         // Otherwise a firm's other name would close all of its invoices.
         let mut errors = rows.iter().zip(links).filter_map(|(row, link)| Some((row, link.as_ref().err()?)));
-        if let Some((row, error)) = errors.find(|(row, error)| self.is_statement(row.side) && error.code == "other_seller")
+        if let Some((row, error)) =
+            errors.find(|(row, error)| self.is_statement(row.side) && error.code == "other_seller")
             && links.iter().all(Result::is_err)
         {
             return Err(create_row_error(row.item, &error.message));
@@ -132,20 +134,38 @@ impl Planner<'_> {
         Ok(has_items.then_some(stated_amount))
     }
 
+    /// Plans the parts of a statement, unless it repeats the last one and changes nothing.
     fn add_statement(
         &self,
         draft: &mut AccountDraft,
         header: StatementHeader,
         items: StatedItems,
     ) -> Result<(), Rejection> {
-        let prefix = if header.list == ItemList::Receivables { "receivables" } else { "payables" };
-        let rows = items.invoices.into_iter().map(|(invoice, (open, _))| StatementRow { invoice, open }).collect();
-        for part in Statement::build_documents(&self.format_unique_number(prefix), header, rows)? {
+        let rows: Vec<_> =
+            items.invoices.into_iter().map(|(invoice, (open, _))| StatementRow { invoice, open }).collect();
+        // An earlier statement of the same day may have had these rows too, so the time keeps the numbers distinct.
+        let content_hash = hex::encode(&Digest::compute(&[&encode(&(header, &rows))]).0[..16]);
+        let day_prefix = format!("{:?} {} ", header.list, to_civil_date(header.posted_through)).to_lowercase();
+        let id = self.format_unique_number(&format!("{day_prefix}{content_hash}"));
+        let parts = Statement::build_documents(&id, header, rows)?;
+        let last_number = draft.list_prefixed_numbers(draft.account.side, DocumentKind::Statement, &day_prefix).pop();
+        let is_repeat = last_number.is_some_and(|(number, _)| {
+            number.contains(&content_hash) && number.ends_with(&format!(" {0}/{0}", parts.len()))
+        });
+        let (document_count, old_summary) = (draft.documents.len(), draft.summarize(header.list));
+        for part in parts {
             match draft.add_document(part.clone()) {
                 // An old disk may lack the attested set-offs, which the log has by the time that the statement is sent.
                 Err(_) if !draft.account.has_caught_up && draft.has_statements() => draft.documents.push(part),
                 result => drop(result?),
             }
+        }
+        if is_repeat
+            && document_count == 0
+            && draft.account.has_caught_up
+            && draft.summarize(header.list) == old_summary
+        {
+            draft.documents.clear();
         }
         Ok(())
     }

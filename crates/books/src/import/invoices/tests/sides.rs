@@ -53,7 +53,8 @@ fn requires_the_side_of_any_other_file_once() {
 
 #[test]
 fn takes_a_further_line_of_a_description_for_no_heading() {
-    let result = read_side("Description,Name,Number,Amount\nRye,Nord,1,5\nRolls,,,\nOats,Nord,2,6\n", "", &mut [].into());
+    let result =
+        read_side("Description,Name,Number,Amount\nRye,Nord,1,5\nRolls,,,\nOats,Nord,2,6\n", "", &mut [].into());
     assert_eq!(result.as_deref(), Ok("receivables, Invoice 1 Nord 5.00, Invoice 2 Nord 6.00"));
 }
 
