@@ -95,7 +95,8 @@ fn month_with_each_accounting_layout_agrees() {
 fn repeat_after_a_kill_leaves_the_exact_balances() {
     let [mut mill, bakery, mut farm] = ["Mill", "Bakery", "Farm"].map(TestNode::launch);
     let trustlines = [&bakery, &farm].map(|peer| open_trustline(peer, &mill));
-    assert!(run_import(build_import(&mill, &[]), &build_export(["Bakery,PAID,700", "Farm,PAID,700"])).0);
+    let first_import = mill.build_command(&["import", "--complete", "--posted-through", &format_day(-2)]);
+    assert!(run_import(first_import, &build_export(["Bakery,PAID,700", "Farm,PAID,700"])).0);
     farm.stop(Signal::TERM);
     let export = build_export((0..4000).map(|number| format!("{},{number},2", ["Bakery", "Farm"][number % 2])));
     let file = tempfile::NamedTempFile::new().unwrap();
