@@ -61,7 +61,13 @@ impl Replica {
     /// Queues `record` at outbox `position`. The recovery record is newer than any entry that precedes that position, so
     /// only a later entry makes the document outdated.
     pub fn import_document(&mut self, position: u64, mut record: OutboxRecord, effects: &mut dyn Effects) {
-        if self.outbox.get(position).is_some_and(|pending| !pending.requests.is_empty()) {
+        // A client may have repeated the document in another run, at another position.
+        let document = &record.submission.document;
+        let mut matches = self.outbox.list_matches(document.get_kind(), &document.number);
+        let is_queued =
+            matches.any(|(other, pending)| other != position && record.submission.is_repeat_of(pending.get_document()));
+        drop(matches);
+        if is_queued || self.outbox.get(position).is_some_and(|pending| !pending.requests.is_empty()) {
             return;
         }
         self.outbox.remove(position);

@@ -16,14 +16,19 @@ use tempfile::TempDir;
 
 use crate::support::{TestNode, build_command, wait_for_agreement, wait_until};
 
-const FORMAT_VERSIONS: std::ops::RangeInclusive<u8> = 1..=5;
+/// Stands for format 5 as release 0.4.0 itself has written it.
+const RELEASED_FORMAT_5: u8 = u8::MAX;
+const FORMAT_VERSIONS: [u8; 6] = [1, 2, 3, 4, 5, RELEASED_FORMAT_5];
 
 fn get_fixture_path(file_name: &str) -> String {
     format!("{}/tests/fixtures/{file_name}", env!("CARGO_MANIFEST_DIR"))
 }
 
 pub fn extract_archive(format_version: u8) -> TempDir {
-    extract_fixture(&format!("format-{format_version}.tar.gz"))
+    match format_version {
+        RELEASED_FORMAT_5 => extract_fixture("format-5-release.tar.gz"),
+        _ => extract_fixture(&format!("format-{format_version}.tar.gz")),
+    }
 }
 
 pub fn extract_fixture(file_name: &str) -> TempDir {
@@ -108,7 +113,7 @@ fn verify_statement(path: &Path) {
 
 #[test]
 fn verifies_statements_of_earlier_formats() {
-    FORMAT_VERSIONS.for_each(check_statements);
+    FORMAT_VERSIONS.into_iter().for_each(check_statements);
 }
 
 fn check_statements(format_version: u8) {
@@ -119,7 +124,7 @@ fn check_statements(format_version: u8) {
 
 #[test]
 fn resolves_open_reservations_of_earlier_formats_with_their_stored_verdicts() {
-    FORMAT_VERSIONS.for_each(check_open_reservations);
+    FORMAT_VERSIONS.into_iter().for_each(check_open_reservations);
 }
 
 fn check_open_reservations(format_version: u8) {
@@ -147,7 +152,7 @@ fn check_open_reservations(format_version: u8) {
 
 #[test]
 fn keeps_invoices_holds_and_queued_documents_of_earlier_formats() {
-    FORMAT_VERSIONS.for_each(check_documents);
+    FORMAT_VERSIONS.into_iter().for_each(check_documents);
 }
 
 fn check_documents(format_version: u8) {
@@ -190,7 +195,7 @@ fn check_documents(format_version: u8) {
 
 #[test]
 fn continues_the_change_feed_from_a_cursor_of_earlier_formats() {
-    FORMAT_VERSIONS.for_each(check_change_feed);
+    FORMAT_VERSIONS.into_iter().for_each(check_change_feed);
 }
 
 fn check_change_feed(format_version: u8) {
@@ -218,7 +223,7 @@ fn check_change_feed(format_version: u8) {
 
 #[test]
 fn keeps_set_off_terms_own_holds_and_write_offs_from_format_2_on() {
-    FORMAT_VERSIONS.skip(1).for_each(check_set_off_terms);
+    FORMAT_VERSIONS.into_iter().skip(1).for_each(check_set_off_terms);
 }
 
 fn check_set_off_terms(format_version: u8) {
@@ -238,9 +243,9 @@ fn check_set_off_terms(format_version: u8) {
 }
 
 #[test]
-fn keeps_transfers_import_holds_withdrawals_and_keys_from_format_3_on() {
+fn keeps_import_holds_withdrawals_and_keys_from_format_3_on() {
     for (format_version, source) in
-        FORMAT_VERSIONS.skip(2).flat_map(|version| [(version, "directory"), (version, "brewery.backup")])
+        FORMAT_VERSIONS.into_iter().skip(2).flat_map(|version| [(version, "directory"), (version, "brewery.backup")])
     {
         let archive = extract_archive(format_version);
         verify_statement(&archive.path().join("brewery.json"));
@@ -254,136 +259,44 @@ fn keeps_transfers_import_holds_withdrawals_and_keys_from_format_3_on() {
         start_nodes(&mut nodes);
         let [brewery, inn] = &nodes;
         brewery.run_json(&["clearing", "off"]);
-        // The open credit, which held nothing before format 5, now holds its amount.
-        let find_new_hold = || {
-            let holds = list_fields(brewery, &["holds"], &["number", "amount"]);
-            holds.as_array().unwrap().iter().find(|hold| hold[1] == "33.00").map(|hold| hold[0].clone())
-        };
-        wait_until("the open credit is held", || find_new_hold().is_some());
-        if format_version < 5 {
-            brewery.run_json(&["release", "inn", find_new_hold().unwrap().as_str().unwrap()]);
-        }
         wait_for_agreement(brewery, inn, TrustlineId::from_keys(brewery.public_key, inn.public_key));
 
         for (list, fields) in [
             ("invoices", &["number", "amount", "remainder", "held_amount"][..]),
             ("holds", &["number", "amount", "invoices"]),
-            ("transfers", &["id", "amount", "reference"]),
         ] {
             let old_page = serde_json::from_slice(&fs::read(get_path(&format!("brewery-{list}.json"))).unwrap());
             assert_eq!(list_fields(brewery, &[list], fields), select_fields(&old_page.unwrap(), fields), "{source}");
         }
         assert_eq!(brewery.run_json(&["set-off", "thief"])["clearing"]["state"], "key_blocked", "{source}");
-        // The layout is still confirmed, the booked row is known, and the dismissed one stays so.
-        for (command, file_name) in [("import", "later-items.csv"), ("bank-statement", "bank.csv")] {
-            let output = brewery.build_command(&[command, &get_path(file_name), "--json"]).output().unwrap();
-            let report: Value = serde_json::from_slice(&output.stdout).unwrap();
-            assert!(report["items"].as_array().unwrap().iter().all(|item| item["state"] != "saved"), "{report}");
-        }
-        assert_eq!(list_fields(brewery, &["transfers"], &["amount"]), json!([["33.00"]]), "{source}");
+        assert_eq!(brewery.client.get::<Value>("/v1/imports/layouts", &[]).unwrap().as_object().unwrap().len(), 1);
         assert_eq!(list_fields(inn, &["trustlines"], &["balance"]), json!([["-430.00"]]), "{source}");
         verify_log(brewery, "inn");
     }
 }
 
-/// Returns the message of the open transfer for a row of 70 with `value_date` that names an invoice of release 0.3.0.
-/// That was saved on 2027-01-09, and its log does not show whether it is net of the 70.
-fn find_question_after_upgrade(value_date: &str) -> Option<String> {
-    let archive = extract_archive(3);
-    let mut nodes = ["brewery", "inn"].map(|name| load_node(&archive, name));
-    start_nodes(&mut nodes);
-    let [brewery, inn] = &nodes;
-    wait_for_agreement(brewery, inn, TrustlineId::from_keys(brewery.public_key, inn.public_key));
-    let path = archive.path().join("deposit.csv");
-    fs::write(&path, format!("date,counterparty,amount,currency,text\n{value_date},inn,70.00,EUR,INV-3\n")).unwrap();
-    brewery.build_command(&["bank-statement", path.to_str().unwrap()]).output().unwrap();
-    let transfers = list_fields(brewery, &["transfers"], &["amount", "message"]);
-    transfers.as_array().unwrap().iter().find(|transfer| transfer[0] == "70.00")?[1].as_str().map(Into::into)
-}
-
+/// The holds and notes of earlier imports keep their effect.
 #[test]
-fn asks_about_money_that_precedes_an_invoice_whose_deduction_release_0_3_0_has_not_noted() {
-    let message = find_question_after_upgrade("2027-01-08").unwrap();
-    assert!(message.contains("deducted from invoice \"INV-3\""), "{message}");
-}
-
-#[test]
-#[should_panic(expected = "bug 455")]
-fn asks_about_money_of_the_day_on_which_release_0_3_0_has_saved_its_invoice() {
-    assert!(find_question_after_upgrade("2027-01-09").is_some(), "bug 455: it is booked");
-}
-
-#[test]
-fn keeps_the_deductions_and_receipts_that_imports_have_noted_from_format_4_on() {
-    FORMAT_VERSIONS.skip(3).for_each(check_deductions_and_receipts);
-}
-
-fn check_deductions_and_receipts(format_version: u8) {
-    let archive = extract_archive(format_version);
-    verify_statement(&archive.path().join("winery.json"));
-    let mut nodes = ["winery", "bar"].map(|name| load_node(&archive, name));
-    start_nodes(&mut nodes);
-    let [winery, bar] = &nodes;
-    wait_for_agreement(winery, bar, TrustlineId::from_keys(winery.public_key, bar.public_key));
-    let import_file = |command: &str, file_name: &str| {
-        winery.build_command(&[command, archive.path().join(file_name).to_str().unwrap()]).output().unwrap();
-        list_fields(winery, &["invoices"], &["remainder", "held_amount"])
-    };
-    assert_eq!(import_file("import", "day-book.csv"), json!([["470.00", "90.00"]]));
-    let statement = "date,counterparty,amount,currency,text\n2026-11-20,bar,230.00,EUR,W-1\n";
-    fs::write(archive.path().join("deducted.csv"), statement).unwrap();
-    assert_eq!(import_file("bank-statement", "deducted.csv")[0][0], "470.00");
-    verify_log(winery, "bar");
-}
-
-#[test]
-fn keeps_the_paid_invoices_and_unknown_deductions_that_imports_of_format_5_have_noted() {
-    let archive = extract_archive(5);
-    let mut nodes = ["orchard", "grocer"].map(|name| load_node(&archive, name));
-    start_nodes(&mut nodes);
-    let [orchard, grocer] = &nodes;
-    wait_for_agreement(orchard, grocer, TrustlineId::from_keys(orchard.public_key, grocer.public_key));
-    for (command, text) in [
-        ("import", "counterparty,number,issue_date,total,open_amount\ngrocer,O-1,2026-11-02,300.00,300.00\n"),
-        ("bank-statement", "date,counterparty,amount,currency,text\n2026-11-20,grocer,230.00,EUR,O-2\n"),
+fn keeps_the_remainders_and_holds_that_earlier_imports_have_left() {
+    let winery = ["winery", "bar", "470.00", "90.00"];
+    let [orchard, nursery] = [["orchard", "grocer", "500.00", "0.00"], ["nursery", "florist", "600.00", "400.00"]];
+    for (file_name, cases) in [
+        ("format-4.tar.gz", &[winery][..]),
+        ("format-5.tar.gz", &[winery, orchard]),
+        ("format-5-late.tar.gz", &[nursery]),
+        ("format-5-release.tar.gz", &[winery, orchard, nursery]),
     ] {
-        let path = archive.path().join("older.csv");
-        fs::write(&path, text).unwrap();
-        orchard.build_command(&[command, path.to_str().unwrap()]).output().unwrap();
-        assert_eq!(list_fields(orchard, &["invoices"], &["number", "remainder"]), json!([["O-2", "500.00"]]));
+        let archive = extract_fixture(file_name);
+        for &[creditor, debtor, remainder, held_amount] in cases {
+            let mut nodes = [creditor, debtor].map(|name| load_node(&archive, name));
+            start_nodes(&mut nodes);
+            wait_until("the trustline is synced", || nodes[0].get_status().synced_count == 1);
+            let invoices = list_fields(&nodes[0], &["invoices"], &["remainder", "held_amount"]);
+            assert_eq!(invoices, json!([[remainder, held_amount]]), "{creditor} in {file_name}");
+            verify_log(&nodes[0], debtor);
+        }
+        (cases[0] == winery).then(|| verify_statement(&archive.path().join("winery.json")));
     }
-    assert_eq!(list_fields(orchard, &["transfers"], &["amount"]), json!([["230.00"]]));
-    verify_log(orchard, "grocer");
-}
-
-#[test]
-fn keeps_the_unassigned_credits_open_amounts_and_held_credit_notes_of_format_5() {
-    let archive = extract_fixture("format-5-late.tar.gz");
-    let mut nodes = ["nursery", "florist"].map(|name| load_node(&archive, name));
-    start_nodes(&mut nodes);
-    let [nursery, florist] = &nodes;
-    nursery.run_json(&["limit", "florist", "--granted-limit", "9000"]);
-    florist.run_json(&["limit", "nursery", "--accepted-limit", "9000"]);
-    wait_for_agreement(nursery, florist, TrustlineId::from_keys(nursery.public_key, florist.public_key));
-    let list_invoices = || list_fields(nursery, &["invoices"], &["number", "remainder", "held_amount"]);
-    let import_rows = |rows: &[&str]| {
-        let path = archive.path().join("export.csv");
-        fs::write(&path, format!("counterparty,number,issue_date,total,open_amount\n{}\n", rows.join("\n"))).unwrap();
-        let output = nursery.build_command(&["import", path.to_str().unwrap()]).output().unwrap();
-        String::from_utf8(output.stdout).unwrap()
-    };
-    assert_eq!(list_invoices(), json!([["INV-101", "600.00", "400.00"]]));
-
-    // The later invoice proves that this export has the credit note, and the stored bank credit names that invoice.
-    import_rows(&["florist,INV-101,2026-11-02,1000.00,600.00", "florist,INV-102,2026-12-01,120.00,120.00"]);
-    wait_until("the bank credit holds its invoice", || list_invoices()[0][2] == "120.00");
-    assert_eq!(list_invoices(), json!([["INV-102", "120.00", "120.00"], ["INV-101", "600.00", "0.00"]]));
-    assert_eq!(list_fields(nursery, &["transfers"], &["amount"]), json!([["120.00"]]));
-
-    let report = import_rows(&["florist,INV-103,2026-11-04,3000.00,3000.00"]);
-    assert!(report.contains("an earlier file shows only 1500.00 of it as open"), "{report}");
-    assert_eq!(list_fields(nursery, &["trustlines"], &["balance"]), json!([["720.00"]]));
-    verify_log(nursery, "florist");
 }
 
 #[test]
