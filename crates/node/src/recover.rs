@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 
 use sinbrook_books::report::create_books;
-use sinbrook_protocol::recovery::{Locator, RecoveryKey};
+use sinbrook_protocol::recovery::{IGNORED_LOGS_KEY, Locator, RecoveryKey};
 use sinbrook_protocol::storage::{Record, Write, WriteBatch};
 use sinbrook_protocol::{PublicKey, Signer};
 
@@ -47,6 +47,8 @@ pub enum RecoverError {
 pub struct FoundRecord {
     /// The firm's settings, with new API tokens. The caller may change the addresses.
     pub config: Config,
+    /// The logs come only from the other ends of the trustlines.
+    pub ignores_logs: bool,
     key_text: String,
     signing_key: PublicKey,
     locator: Locator,
@@ -66,7 +68,7 @@ impl FoundRecord {
         let signing_key = identity.get_signing_key();
         let [api_token, read_only_api_token] = [(); 2].map(|()| generate_bound_token(signing_key));
         let config = Config { api_token, read_only_api_token, ..config };
-        Ok(Self { config, key_text, signing_key, locator, partner: (partner_key, address.into()) })
+        Ok(Self { config, ignores_logs: false, key_text, signing_key, locator, partner: (partner_key, address.into()) })
     }
 
     /// Writes `data_directory`, which keeps a `config.toml` that it has. The node then fetches the rest from its holders.
@@ -92,6 +94,8 @@ impl FoundRecord {
         let (key, value) =
             PeerRecord { given_address: Some(address), ..PeerRecord::default() }.encode_addresses(partner_key);
         writes.push(Write::Record(Record { key, stamp: read_wall_clock(), value }.into()));
+        let marker = Record { key: IGNORED_LOGS_KEY.into(), stamp: read_wall_clock(), value: Some(Vec::new()) };
+        writes.extend(self.ignores_logs.then(|| Write::Record(marker.into())));
         let mut store = Store::open_locked(data_directory, lock)?;
         store.commit(WriteBatch { writes })?;
         create_books(data_directory).map_err(attach_path(data_directory))?;

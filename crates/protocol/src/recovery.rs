@@ -38,6 +38,8 @@ pub const PEER_KEY_SECTION: &str = "contacts/peer_keys";
 pub const LOCATOR_KEY: &str = "local/locator";
 /// The local record that makes the next start enter restored mode.
 pub const RESTORE_KEY: &str = "local/must-restore";
+/// The local record that makes a restored node take its logs only from the other ends, which ends a conflict of logs.
+pub const IGNORED_LOGS_KEY: &str = "local/ignored-logs";
 /// The section that names each withdrawn or refused document of the outbox as `trustline/position`.
 pub const ENDED_SECTION: &str = "ended_documents";
 /// The value for a withdrawn document in [`ENDED_SECTION`].
@@ -135,6 +137,8 @@ pub struct SegmentHeader {
     pub starts_snapshot: bool,
     /// It is the last one, so the holder deletes what precedes the first.
     pub ends_snapshot: bool,
+    /// The holder first deletes all segments with entries, which the owner cannot use.
+    pub discards_logs: bool,
 }
 
 /// One upload.

@@ -59,6 +59,9 @@ pub struct RecoverArguments {
     /// Where to serve the HTTP API [default: as before]
     #[arg(long, value_name = "IP:PORT")]
     api_address: Option<SocketAddr>,
+    /// Take each log from the other firm, not from the record. This ends a conflict of logs in its favour
+    #[arg(long)]
+    without_logs: bool,
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
@@ -144,6 +147,7 @@ fn recover_directory(arguments: RecoverArguments) -> anyhow::Result<()> {
     let has_key = data_directory.join(IDENTITY_FILE_NAME).exists() && std::env::var_os(PHRASE_VARIABLE).is_none();
     let phrase = if has_key { RecoveryPhrase::load(data_directory)? } else { ask_phrase()? };
     let mut record = block_on(async { Ok(FoundRecord::fetch(&phrase, &arguments.partner).await?) })?;
+    record.ignores_logs = arguments.without_logs;
     let config = &mut record.config;
     config.api_address = arguments.api_address.unwrap_or(config.api_address);
     config.advertised_address = arguments

@@ -3,17 +3,21 @@
 use std::fs;
 use std::path::Path;
 
+use rusqlite::Connection;
 use sinbrook_protocol::recovery::{LOCATOR_KEY, Locator, PEER_KEY_SECTION, RESTORE_KEY};
 use sinbrook_protocol::storage::{Record, Write};
 use sinbrook_protocol::{Time, wire};
 
+use super::StoreError;
+use super::schema::decode_record;
+use super::transaction::apply_writes;
 use crate::files::write_private_file;
 
-/// A copy of the locator, if the holders could not reach the node after the loss of its ledger: nobody can dial it, or
-/// it must know their approved keys. It is only a hint, and may have any age.
+/// A copy of the locator, if the holders could not reach the node after the loss of its ledger: nobody can dial it, it
+/// has none left, or it must know their keys. It is only a hint, and may have any age.
 const FILE_NAME: &str = "holders.json";
 
-/// Returns the writes that make a ledger without trustlines dial the holders of `locator`, in restored mode.
+/// Returns the writes that make a lost or old ledger dial the holders of `locator`, in restored mode.
 pub(crate) fn list_seed_writes(locator: Locator) -> Vec<Write> {
     let locator = Locator { bootstrap: String::new(), ..locator };
     let values = [(LOCATOR_KEY, wire::encode(&locator)), (RESTORE_KEY, Vec::new())];
@@ -22,20 +26,31 @@ pub(crate) fn list_seed_writes(locator: Locator) -> Vec<Write> {
     settings.chain(records.map(|record| Write::Record(record.into()))).collect()
 }
 
-/// Returns the copy in `data_directory`, if it is intact.
-pub(super) fn read_copy(data_directory: &Path) -> Option<Locator> {
+fn read_copy(data_directory: &Path) -> Option<Locator> {
     serde_json::from_slice(&fs::read(data_directory.join(FILE_NAME)).ok()?).ok()
 }
 
-/// Replaces the copy in `data_directory` if `record` is another locator, and the node needs one.
+/// Seeds the ledger of `connection` with the copy in `data_directory`, if that is later than its own locator, which
+/// shows that the ledger is lost or old.
+pub(super) fn import_copy(connection: &Connection, data_directory: &Path) -> Result<(), StoreError> {
+    let Some(copy) = read_copy(data_directory) else { return Ok(()) };
+    let mut statement = connection.prepare("SELECT value FROM records WHERE key = ?")?;
+    let own = statement.query_and_then([LOCATOR_KEY], |row| decode_record::<Locator>(row, 0))?.next().transpose()?;
+    if own.unwrap_or_default().changed_at < copy.changed_at {
+        apply_writes(connection, list_seed_writes(copy))
+    } else {
+        Ok(())
+    }
+}
+
+/// Replaces the copy in `data_directory` by the locator in `record`, if that differs and the node needs one.
 pub(super) fn update_copy(data_directory: &Path, record: &Record, is_dialable: bool) {
-    let Some(Ok(locator)) = record.value.as_deref().filter(|_| record.key == LOCATOR_KEY).map(wire::decode::<Locator>)
-    else {
+    let Some(Ok(locator)) = record.value.as_deref().map(wire::decode::<Locator>) else {
         return;
     };
     let has_keys = locator.settings.iter().any(|record| record.key.contains(PEER_KEY_SECTION));
     let copy = read_copy(data_directory);
-    if (has_keys || !is_dialable || copy.is_some()) && copy.as_ref() != Some(&locator) {
+    if (has_keys || locator.holders.is_empty() || !is_dialable || copy.is_some()) && copy.as_ref() != Some(&locator) {
         let text = serde_json::to_string(&locator).expect("a locator has no map");
         if let Err(error) = write_private_file(data_directory, FILE_NAME, &text) {
             tracing::warn!("cannot copy the addresses of the holders: {error}");

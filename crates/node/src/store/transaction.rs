@@ -11,6 +11,7 @@ use sinbrook_sqlite::sql::execute_statement;
 
 use super::StoreError;
 use super::legacy::import_directory;
+use super::locator::import_copy;
 use super::log::{Overlay, Salt};
 use super::migration::{migrate_records, migrate_tables};
 use super::schema::{
@@ -52,7 +53,9 @@ pub(super) fn recover_database(
             overlay.read_records(log_bytes)?;
             apply_writes(connection, overlay.into_writes())?;
         }
-        data_directory.map_or(Ok(()), |data_directory| import_directory(connection, data_directory))
+        let Some(data_directory) = data_directory else { return Ok(()) };
+        import_directory(connection, data_directory)?;
+        import_copy(connection, data_directory)
     })
 }
 

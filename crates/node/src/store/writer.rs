@@ -78,11 +78,7 @@ impl Store {
         connection.execute_batch(SETTINGS)?;
         if is_new {
             let is_lost = !schema::is_marked_as_new(&connection)? && !legacy::has_peer_list(data_directory);
-            let seed_writes = locator::read_copy(data_directory).filter(|_| is_lost).map(locator::list_seed_writes);
-            run_transaction(&connection, || {
-                schema::create_tables(&connection, is_lost)?;
-                apply_writes(&connection, seed_writes.unwrap_or_default())
-            })?;
+            run_transaction(&connection, || Ok(schema::create_tables(&connection, is_lost)?))?;
         }
         let salt = recover_database(&connection, format_version, &read_log(data_directory)?, Some(data_directory))?;
         let wal = Wal::open_preallocated(data_directory)?;
@@ -133,15 +129,16 @@ impl Store {
     /// Writes `batch` as one transaction, and returns when it is durable. After an error the process must stop.
     pub fn commit(&mut self, batch: WriteBatch) -> Result<(), StoreError> {
         self.has_failed = true;
-        for write in &batch.writes {
-            if let Write::Record(record) = write {
-                locator::update_copy(&self.data_directory, record, self.is_dialable);
-            }
-        }
+        let find_locator = |write: &Write| match write {
+            Write::Record(record) if record.key == LOCATOR_KEY => Some(record.clone()),
+            _ => None,
+        };
+        let locator = batch.writes.iter().rev().find_map(find_locator);
         if !self.log.append_batch(&batch)? {
             self.commit_to_database(batch.writes)?;
         }
         self.has_failed = false;
+        locator.iter().for_each(|record| locator::update_copy(&self.data_directory, record, self.is_dialable));
         Ok(())
     }
 

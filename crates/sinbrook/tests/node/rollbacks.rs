@@ -13,7 +13,7 @@ use crate::data_directory::{read_files, reset_directory};
 use crate::invitations::{check_trustline, create_invitation, launch_without_listener};
 use crate::keys::replace_running_key;
 use crate::recovery::{
-    has_attention_item, launch_pair_without_holders, list_invoice_numbers, store_record, take_ledger,
+    has_attention_item, launch_pair_without_holders, list_invoice_numbers, put_ledger, store_record, take_ledger,
 };
 use crate::relays::{join_relay, launch_relay};
 use crate::support::{
@@ -235,5 +235,65 @@ fn entries_return_up_to_the_last_record_if_both_ends_lose_their_ledgers() {
         [&node, &peer].into_iter().for_each(wait_until_recovered);
         assert_eq!(list_invoice_numbers(&wait_for_agreement(&node, &peer, trustline)), ["stored"]);
         assert!([&node, &peer].iter().all(|end| has_attention_item(end, "lost_entries")));
+    }
+}
+
+#[test]
+fn block_of_the_only_holder_outlasts_a_lost_or_old_ledger() {
+    for is_lost in [false, true] {
+        let ([mut node, thief], trustline) = launch_pair();
+        store_record(&node);
+        node.stop(Signal::TERM);
+        let old_ledger = take_ledger(&node);
+        put_ledger(&old_ledger);
+        node.start();
+        wait_for_agreement(&node, &thief, trustline);
+        node.run_json(&["block", &trustline.to_string()]);
+        node.stop(Signal::KILL);
+        take_ledger(&node);
+        (!is_lost).then(|| put_ledger(&old_ledger));
+        node.start();
+        wait_until("the thief has dialed", || node.get_trustline(trustline).is_ok());
+        assert!(get_view(&node, trustline)["block"].is_object() && has_attention_item(&node, "restored"));
+    }
+}
+
+/// Nothing tells this start from an ordinary one.
+#[test]
+#[should_panic(expected = "bug 805")]
+fn rollback_does_not_undo_a_withdrawal_that_no_holder_has_received() {
+    let ([mut node, mut peer], trustline) = launch_pair();
+    peer.stop(Signal::TERM);
+    wait_until("the connection has ended", || node.get_status().connected_count == 0);
+    node.post_invoice(trustline, "withdrawn", "5.00").unwrap();
+    let snapshot = read_files(&node);
+    node.run_json(&["withdraw", &peer.config.name, "withdrawn", "--force"]);
+    node.stop(Signal::KILL);
+    reset_directory(&node, &snapshot);
+    [&mut node, &mut peer].into_iter().for_each(TestNode::start);
+    let numbers = list_invoice_numbers(&wait_for_agreement(&node, &peer, trustline));
+    assert!(numbers.is_empty(), "bug 805: the withdrawn invoice is saved");
+}
+
+#[test]
+fn recovery_without_logs_replaces_a_branch_at_the_holders_too() {
+    for ([mut node, mut peer, holder], trustline) in launch_both_sides() {
+        // The record has a branch that the peer has never stored with its only holder, which is the node.
+        peer.stop(Signal::TERM);
+        let peer_snapshot = read_files(&peer);
+        peer.start();
+        node.post_invoice(trustline, "abandoned", "1.00").unwrap();
+        wait_for_agreement(&node, &peer, trustline);
+        store_record(&node);
+        [&mut node, &mut peer].into_iter().for_each(|end| _ = end.stop(Signal::KILL));
+        reset_directory(&peer, &peer_snapshot);
+        peer.start();
+        for options in [&["--without-logs"][..], &[]] {
+            recover_from_phrase(&mut node, holder.config.advertised_address.as_ref().unwrap(), options);
+            node.post_invoice(trustline, "kept", "2.00").unwrap();
+            assert_eq!(list_invoice_numbers(&wait_for_agreement(&node, &peer, trustline)), ["kept"]);
+            store_record(&node);
+            node.stop(Signal::KILL);
+        }
     }
 }

@@ -29,7 +29,8 @@ impl Collector<'_> {
         if status.has_log_conflict {
             let message = format!(
                 "Your log and that of {name} differ, so no document is saved. Compare your statements and agree on one \
-                 log. The other firm then stops its node, moves its files ledger.sqlite* elsewhere, and starts it again."
+                 log. The other firm then stops its node, moves its files ledger.sqlite* elsewhere, and runs \
+                 `sinbrook recover --without-logs`."
             );
             add_problem(AttentionKind::LogConflict, message);
         }

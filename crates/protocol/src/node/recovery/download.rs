@@ -37,6 +37,8 @@ pub(super) struct Download {
     snapshot_keys: BTreeSet<(LinkId, u64)>,
     /// How many entries of each link the partner has without a gap.
     log_counts: BTreeMap<LinkId, u64>,
+    /// It has entries that cannot be decrypted, or that differ from those of this disk.
+    has_foreign_logs: bool,
 }
 
 impl Download {
@@ -133,9 +135,7 @@ impl Node {
             let is_next = |segment: &Segment| Some((segment.header.is_log, segment.header.stamp)) > download.position;
             let Some(segment) = segment.filter(is_next) else {
                 // They are damaged, forged or under another key. The next upload replaces them.
-                self.send_recovery_message(link, RecoveryMessage::Discard);
-                self.recovery.sessions.entry(link).and_modify(|session| session.has_segments = false);
-                self.finish_download(link, Download { has_snapshot: false, log_counts: BTreeMap::new(), ..*download });
+                self.finish_download(link, Download { has_snapshot: false, has_foreign_logs: true, ..*download });
                 return Ok(());
             };
             self.merge_segment(now, link, &mut download, segment);
@@ -187,7 +187,7 @@ impl Node {
                     if part.start.entry_count <= *count {
                         *count = (part.start.entry_count + part.entries.len() as u64).max(*count);
                     }
-                    self.import_entries(now, link, part);
+                    download.has_foreign_logs |= self.recovery.ignores_logs || !self.import_entries(now, link, part);
                 }
             }
         }
@@ -197,13 +197,19 @@ impl Node {
         }
     }
 
-    /// Appends those entries of `part` that continue the log of `link`. The peer may have lost them too.
-    fn import_entries(&mut self, now: Time, link: LinkId, LogPart { start, mut entries, peer_head }: LogPart) {
+    /// Appends those entries of `part` that continue the log of `link`, which the peer may have lost too. Returns false
+    /// if they belong to another log.
+    fn import_entries(&mut self, now: Time, link: LinkId, LogPart { start, mut entries, peer_head }: LogPart) -> bool {
         let own_head = self.links[link.get_index()].replica.record.state.head;
-        let known_count = own_head.entry_count.checked_sub(start.entry_count).map(|count| count as usize);
-        let Some(known_count) = known_count.filter(|&count| count < entries.len()) else { return };
-        if entries[..known_count].iter().fold(start, |head, (entry, _)| head.chain_entry(entry)) != own_head {
-            return;
+        let Some(known_count) = own_head.entry_count.checked_sub(start.entry_count) else { return true };
+        let known_entries = entries.iter().take(known_count as usize);
+        let head = known_entries.fold(start, |head, (entry, _)| head.chain_entry(entry));
+        if known_count >= entries.len() as u64 {
+            // The archive may not show the latest entries yet.
+            let stored = self.effects.archive.read_entries(link, head.entry_count, 1).pop();
+            return stored.is_none_or(|stored| stored.get_head() == head);
+        } else if head != own_head {
+            return false;
         }
         if !self.links[link.get_index()].replica.can_import() {
             self.disconnect_link(now, link, DisconnectReason::RecoveredEntries);
@@ -212,18 +218,23 @@ impl Node {
         let clocks = state.get_clocks(now, self.wall_clock_offset);
         // This node has accepted the same entries before. Were one invalid, the peer's log would decide.
         let _invalid =
-            state.replica.import_entries(entries.split_off(known_count), peer_head, clocks, &mut self.effects);
+            state.replica.import_entries(entries.split_off(known_count as usize), peer_head, clocks, &mut self.effects);
         self.activate_link(link);
         self.process_effects(now);
+        true
     }
 
     fn finish_download(&mut self, link: LinkId, download: Download) {
-        let Download { max_stamp, new_stamp, has_snapshot, documents, log_counts, .. } = download;
+        let Download { max_stamp, new_stamp, has_snapshot, documents, log_counts, has_foreign_logs, .. } = download;
+        let log_counts = (!has_foreign_logs).then_some(log_counts);
         let prefix = format_log_count_prefix(link);
         if self.recovery.progress.contains_key(&link) {
             self.delete_records(prefix.clone());
         }
-        log_counts.iter().for_each(|(&other, count)| self.write_value(format_link_key(&prefix, other), count));
+        log_counts
+            .iter()
+            .flatten()
+            .for_each(|(&other, count)| self.write_value(format_link_key(&prefix, other), count));
         self.recovery.changes.set_holder_state(link, max_stamp, log_counts);
         if let Some(stamp) = new_stamp {
             let newest_stamp = self.recovery.recovered_outbox.as_ref().map(|outbox| outbox.stamp);

@@ -144,6 +144,11 @@ impl Node {
             account.old_bytes += std::mem::take(&mut account.snapshot_bytes);
             account.snapshot_index = account.next_index;
         }
+        if header.discards_logs {
+            let [start, end] = [0, account.next_index].map(|index| format_segment_key(link, true, index));
+            self.effects.write_deferred(Write::DeleteRecords(start..end));
+            account.log_bytes = 0;
+        }
         if header.ends_snapshot {
             let [start, end] = [0, account.snapshot_index].map(|index| format_segment_key(link, false, index));
             self.effects.write_deferred(Write::DeleteRecords(start..end));

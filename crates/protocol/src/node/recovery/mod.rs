@@ -20,8 +20,8 @@ use super::effects::Effect;
 use super::{Node, RequestId};
 use crate::ledger::{Effects, LedgerEffect, LedgerMessage, SignedHead, Violation};
 use crate::recovery::{
-    HolderStatus, LOCATOR_KEY, Locator, RECOVERY_VERSION, RESTORE_KEY, RecoveryKey, RecoveryMessage, RecoveryOptions,
-    RecoveryStatus,
+    HolderStatus, IGNORED_LOGS_KEY, LOCATOR_KEY, Locator, RECOVERY_VERSION, RESTORE_KEY, RecoveryKey, RecoveryMessage,
+    RecoveryOptions, RecoveryStatus,
 };
 use crate::wire::Message;
 use crate::{Digest, LinkId, PublicKey, Time, TrustlineId, wire};
@@ -99,6 +99,8 @@ pub(super) struct Recovery {
     recovered_outbox: Option<RecoveredOutbox>,
     recovered_until: Option<Time>,
     confirmed_at: Option<Time>,
+    /// See [`IGNORED_LOGS_KEY`]. It holds for the rest of the run in which the restore ends.
+    ignores_logs: bool,
     /// The links that have not caught up since a loss, with the number of entries that each is known to have had.
     stale_counts: BTreeMap<LinkId, u64>,
     /// The links that have lost entries, or may have, with the number of those that are known.
@@ -117,17 +119,18 @@ impl Node {
     /// Makes this run store and fetch its recovery record, and hold those of its partners. It must precede the first
     /// connection.
     pub fn start_recovery(&mut self, now: Time, options: RecoveryOptions) {
-        self.recovery = Box::new(Recovery {
+        *self.recovery = Recovery {
             key: Some(RecoveryKey::new(self.effects.signer.as_ref())),
             holder_count: options.holder_count,
             progress: self.load_link_values(PROGRESS_PREFIX),
             stale_counts: self.load_link_values(STALE_PREFIX),
             recovered_until: self.find_value(RECOVERED_UNTIL_KEY),
             confirmed_at: self.find_value(CONFIRMED_AT_KEY),
+            ignores_logs: self.find_record(IGNORED_LOGS_KEY).is_some(),
             changes: Changes::new(now, self.links.len()),
             held: HeldRecords::new(self.load_link_values(holder::ACCOUNT_PREFIX)),
             ..Recovery::default()
-        });
+        };
         self.adopt_locator(self.find_value(LOCATOR_KEY).unwrap_or_default());
         self.recovery.locator.bootstrap = options.bootstrap;
         self.seal_locator();
@@ -358,6 +361,7 @@ impl Node {
                 self.mark_stale(link, 0);
             }
         }
+        self.delete_records(IGNORED_LOGS_KEY.into());
         self.leave_restored_mode(now);
     }
 

@@ -28,9 +28,13 @@ const MAX_STEP_ITEMS: usize = 512;
 const PART_ENTRY_COUNT: usize = 160;
 /// A new snapshot follows once the changes exceed the last one by this.
 const SNAPSHOT_SLACK_BYTES: usize = 64 << 10;
+const MAX_LOCATOR_BLOCKS: usize = 16;
 /// A holder that is absent for longer than a weekend is replaced, if this node has itself run for [`MIN_UPTIME`].
 const MAX_ABSENCE: Duration = Duration::from_hours(3 * 24);
 const MIN_UPTIME: Duration = Duration::from_hours(1);
+
+/// How many entries of each link a holder has.
+type LogCounts = BTreeMap<LinkId, u64>;
 
 /// Names an [`Item`], whose value is read when it is sent.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,8 +63,8 @@ pub(super) struct Changes {
     is_locator_current: bool,
     /// The connections that may need the locator, or have segments to discard.
     unreviewed_links: BTreeSet<LinkId>,
-    /// What a download has shown of a partner: its highest stamp, and the entries that it has of each link.
-    holder_states: BTreeMap<LinkId, (Time, BTreeMap<LinkId, u64>)>,
+    /// What a download has shown of a partner: its highest stamp, and its entries, unless it must discard them.
+    holder_states: BTreeMap<LinkId, (Time, Option<LogCounts>)>,
 }
 
 impl Changes {
@@ -81,7 +85,7 @@ impl Changes {
         self.unreviewed_links.insert(link);
     }
 
-    pub fn set_holder_state(&mut self, link: LinkId, max_stamp: Time, log_counts: BTreeMap<LinkId, u64>) {
+    pub fn set_holder_state(&mut self, link: LinkId, max_stamp: Time, log_counts: Option<LogCounts>) {
         self.holder_states.insert(link, (max_stamp, log_counts));
         self.unreviewed_links.insert(link);
     }
@@ -99,8 +103,10 @@ pub(super) struct Upload {
     change_bytes: usize,
     grown_links: BTreeSet<LinkId>,
     /// The entries of each link that the holder has. Unless `has_all_counts`, the store has the others.
-    log_counts: BTreeMap<LinkId, u64>,
+    log_counts: LogCounts,
     has_all_counts: bool,
+    /// See [`SegmentHeader::discards_logs`].
+    discards_logs: bool,
     /// The segment that awaits its answer.
     in_flight: Option<SegmentHeader>,
 }
@@ -279,7 +285,12 @@ impl Node {
                 [(ADDRESS_SECTION, view.record.peer_key.to_string()), (PEER_KEY_SECTION, view.id.to_string())];
             sections.map(|(section, key)| format_setting_key(section, &key))
         };
-        let settings = views.iter().flat_map(list_keys).filter_map(|key| self.find_record(&key)).collect();
+        let mut settings = Vec::from_iter(views.iter().flat_map(list_keys).filter_map(|key| self.find_record(&key)));
+        // A firm without other partners can have blocked its only holder, which then has the only record.
+        if views.is_empty() {
+            let prefix = format_setting_key(PEER_KEY_SECTION, "");
+            settings = self.effects.archive.read_records(&prefix, &get_prefix_end(&prefix), MAX_LOCATOR_BLOCKS);
+        }
         let holders = views.iter().map(|view| (view.record.peer_key, view.record.dial_address.clone())).collect();
         (self.recovery.locator.holders, self.recovery.locator.settings) = (holders, settings);
         if self.seal_locator() {
@@ -316,13 +327,19 @@ impl Node {
         }
     }
 
-    fn start_upload(&mut self, link: LinkId, holder_state: Option<(Time, BTreeMap<LinkId, u64>)>) {
+    fn start_upload(&mut self, link: LinkId, holder_state: Option<(Time, Option<LogCounts>)>) {
         let has_all_counts = holder_state.is_some();
-        let (max_stamp, log_counts) = holder_state.unwrap_or_default();
+        let (max_stamp, log_counts) = holder_state.unwrap_or((Time::default(), Some(LogCounts::new())));
+        let (discards_logs, log_counts) = (log_counts.is_none(), log_counts.unwrap_or_default());
         let progress = self.recovery.progress.entry(link).or_default();
         progress.sent_stamp = progress.sent_stamp.max(max_stamp);
-        let mut upload =
-            Upload { grown_links: self.iter_links().collect(), log_counts, has_all_counts, ..Upload::default() };
+        let mut upload = Upload {
+            grown_links: self.iter_links().collect(),
+            log_counts,
+            has_all_counts,
+            discards_logs,
+            ..Upload::default()
+        };
         self.start_snapshot(&mut upload);
         self.recovery
             .sessions
@@ -367,6 +384,7 @@ impl Node {
             stamp: progress.sent_stamp,
             is_log,
             starts_snapshot: !std::mem::replace(&mut upload.is_snapshot_started, true),
+            discards_logs: std::mem::take(&mut upload.discards_logs),
             ends_snapshot: upload.is_snapshot_running && upload.scan_key.is_none() && upload.keys.is_empty(),
         };
         let Some(key) = &self.recovery.key else { return };
