@@ -1,5 +1,7 @@
 # One lock and a fixed order for the data directory
 
+Since format 6, the contacts and settings are in [one database](one-database.md), and no files are merged.
+
 ## Problem
 Nine bugs had one cause. Files were read before the directory's lock, written without a common lock, or written in an order that a
 kill or a full disk left half done. A node then ran with a replaced key, or cleared before its restore was confirmed.

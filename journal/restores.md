@@ -23,5 +23,4 @@ document again, so withdrawals are appended to a file beside it.
 | Refuse the backup's queued documents | Rejected. The owner would have to issue all of them again |
 | Switch clearing off, and pause those documents until the owner sets the switch | **Chosen** |
 
-A block that is newer than the backup is still lost, and the blocked key can save entries until the owner repeats it. The rollback
-of a whole directory cannot be detected.
+A block that was newer than the backup was still lost, until the [recovery record](recovery-record.md) brought it back.

@@ -1,6 +1,6 @@
 # A refused invoice is saved after an interrupted catch-up
 
-**Status:** fixed, except with a sequencer of 0.3.0
+**Status:** fixed. A sequencer of 0.3.0 no longer connects
 
 **Found by:** core, operator (models)
 

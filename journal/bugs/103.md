@@ -1,6 +1,6 @@
 # A small step of the clock defeats the rule for an old outbox
 
-**Status:** fixed, except after the rollback of a whole directory
+**Status:** fixed. The [recovery record](../recovery-record.md) has each refusal of a queued document, so no clock decides. The rest describes 0.4.0
 
 **Found by:** journal (a model)
 

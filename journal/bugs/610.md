@@ -1,6 +1,6 @@
 # A restore loses newer blocks and approvals
 
-**Status:** Open.
+**Status:** Fixed by the [recovery record](../recovery-record.md), and the test passes. The rest describes 0.4.0.
 
 **Found by:** The journal (by models).
 

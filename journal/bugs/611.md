@@ -1,6 +1,6 @@
 # After `--lost-key`, a partner can forge the firm's entries
 
-**Status:** Open.
+**Status:** Open for a firm without its phrase. With it, the [recovery record](../recovery-record.md) returns all keys.
 
 **Found by:** The journal (by models).
 

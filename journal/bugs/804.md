@@ -1,6 +1,7 @@
 # A dishonest neighbour aborts an edge, saves a refused document, hides entries or backdates invoices
 
-**Status:** The refused document is fixed, and backdating is bounded while the follower runs. The rest is open.
+**Status:** The refused document is fixed, and backdating is bounded while the follower runs. An old prefix ends no earlier than the
+[recovery record](../recovery-record.md). The rest is open.
 
 **Found by:** The documents (by models).
 

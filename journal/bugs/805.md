@@ -1,6 +1,6 @@
 # A rollback of the whole directory undoes decisions, and lost disks lose documents
 
-**Status:** Partly fixed. A rollback is detected once a peer whose log has grown connects to a restarted node. The rest is open.
+**Status:** Fixed by the [recovery record](../recovery-record.md), except for what no holder has received. The rest describes 0.4.0.
 
 **Found by:** The documents (by models).
 
