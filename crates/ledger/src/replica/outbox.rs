@@ -42,6 +42,8 @@ pub(super) struct Outbox {
     /// The position of each document under each [`Restriction`] that applies to it.
     restrictions: BTreeSet<(Restriction, u64)>,
     unsent: BTreeSet<u64>,
+    /// The unsent documents that [`Outbox::find_unsent`] has found paused. One that was sent before its pause is not among them.
+    skipped: BTreeSet<u64>,
     blocked: Vec<u64>,
     next_position: u64,
     /// The documents below this position come from the disk.
@@ -171,7 +173,7 @@ impl Outbox {
         let Some(pending) = self.documents.get_mut(&position) else { return };
         pending.requests.push(request);
         pending.may_be_logged |= may_be_logged;
-        if std::mem::take(&mut pending.is_paused) {
+        if std::mem::take(&mut pending.is_paused) && self.skipped.remove(&position) {
             self.unsent.insert(position);
         }
     }
@@ -183,6 +185,7 @@ impl Outbox {
             self.restrictions.remove(&(restriction, position));
         }
         self.unsent.remove(&position);
+        self.skipped.remove(&position);
         if pending.was_blocked {
             // The documents that name it have waited for it.
             self.unblock_documents();
@@ -199,10 +202,9 @@ impl Outbox {
         self.next_position = self.next_position.max(end);
         for (&position, pending) in &mut self.documents {
             pending.was_blocked |= position < end;
-            if std::mem::replace(&mut pending.is_paused, position < end) {
-                self.unsent.insert(position);
-            }
+            pending.is_paused = position < end;
         }
+        self.unsent.append(&mut self.skipped);
     }
 
     pub fn has_unsent(&self) -> bool {
@@ -215,7 +217,7 @@ impl Outbox {
             if self.documents.get(&position).is_some_and(|pending| !pending.is_paused) {
                 return Some(position);
             }
-            self.unsent.pop_first();
+            self.skipped.extend(self.unsent.pop_first());
         }
         None
     }
@@ -269,6 +271,7 @@ impl Outbox {
     /// Marks every document as unsent. Returns the positions of those with an unanswered submission.
     pub fn reset(&mut self) -> Vec<u64> {
         self.blocked.clear();
+        self.skipped.clear();
         self.unsent = self.documents.keys().copied().collect();
         self.documents
             .iter()

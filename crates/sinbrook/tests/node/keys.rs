@@ -60,7 +60,9 @@ fn exchange_invoices(nodes: [&TestNode; 2], trustline: TrustlineId, number: &str
 }
 
 pub fn restart_without_ledger(node: &mut TestNode) {
-    crate::recovery::store_record(node);
+    if node.get_status().synced_count > 0 {
+        crate::recovery::store_record(node);
+    }
     node.stop(Signal::KILL);
     let paths = fs::read_dir(&node.data_directory).unwrap().map(|entry| entry.unwrap().path());
     paths

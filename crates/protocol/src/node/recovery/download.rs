@@ -108,7 +108,7 @@ impl Node {
 
     /// Takes the proof that a run which this disk has lost was alive at `stamp`.
     fn handle_newer_record(&mut self, now: Time, stamp: Time) {
-        if !self.is_restored() && self.get_restored_at().is_none_or(|time| time < stamp) {
+        if !self.is_restored() && self.get_restored_at().max(self.recovery.recovered_until) < Some(stamp) {
             self.start_restored_mode(now);
         }
         if self.is_restored() {

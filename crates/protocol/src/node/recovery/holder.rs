@@ -193,10 +193,11 @@ impl Node {
         let (end, mut segments, mut byte_count) = (get_prefix_end(&prefix), Vec::new(), 0);
         let is_blocked = self.is_owner_blocked(link);
         let key = self.recovery.held.fetch_keys.entry(link).or_insert(prefix);
-        if *key == end || is_blocked {
-            return Err("a fetch beyond the end of the recovery record, or with a blocked key".into());
+        if *key == end {
+            return Err("a fetch beyond the end of the recovery record".into());
         }
-        while byte_count < FETCH_BYTES
+        while !is_blocked
+            && byte_count < FETCH_BYTES
             && segments.len() < MAX_FETCHED_SEGMENTS
             && let Some(record) = self.effects.archive.read_records(key, &end, 1).pop()
         {
