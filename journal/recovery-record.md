@@ -25,4 +25,7 @@ After a start, the node compares no log until its holders have named their last 
 - A client's repeat and the recovered original were both queued.
 - A kill between the creation of an empty ledger and its mark made it look new.
 - A holder that had replaced its key was refused by the node that had lost that approval.
+- A document in flight was paused and resumed, so it was sent twice and refused as a duplicate.
+- An upload read a tail from the disk that memory had already replaced.
+- A holder that refused while it blocked the owner was never asked again.
 - The remedy for a conflict of logs fetched the firm's own branch back. Hence `recover --without-logs`.

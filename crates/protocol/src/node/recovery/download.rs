@@ -54,7 +54,7 @@ impl Node {
             && let Some(locator) = self.recovery.key.as_ref().and_then(|key| key.open_locator(bytes))
             && locator.changed_at > self.recovery.locator.changed_at
         {
-            self.handle_newer_record(now, locator.changed_at);
+            self.handle_newer_record(now, link, locator.changed_at);
             self.adopt_locator(locator);
             self.store_locator();
             self.seal_locator();
@@ -106,10 +106,11 @@ impl Node {
         }
     }
 
-    /// Takes the proof that a run which this disk has lost was alive at `stamp`.
-    fn handle_newer_record(&mut self, now: Time, stamp: Time) {
+    /// Takes the proof from `link` that a run which this disk has lost was alive at `stamp`.
+    fn handle_newer_record(&mut self, now: Time, link: LinkId, stamp: Time) {
         if !self.is_restored() && self.get_restored_at().max(self.recovery.recovered_until) < Some(stamp) {
             self.start_restored_mode(now);
+            self.outputs.push_back(Output::DataLoss(link));
         }
         if self.is_restored() {
             self.await_holders(now);
@@ -159,7 +160,7 @@ impl Node {
         (download.position, download.max_stamp) =
             (Some((header.is_log, header.stamp)), download.max_stamp.max(header.stamp));
         if is_new {
-            self.handle_newer_record(now, header.stamp);
+            self.handle_newer_record(now, holder, header.stamp);
             download.new_stamp = download.new_stamp.max(Some(header.stamp));
         }
         if header.starts_snapshot {

@@ -106,7 +106,7 @@ pub(super) struct Recovery {
     /// The links that have lost entries, or may have, with the number of those that are known.
     lost_counts: BTreeMap<LinkId, u64>,
     changes: Changes,
-    /// The partners that have refused the record in this run.
+    /// The partners that have refused the record on their last connection.
     refusing_links: BTreeSet<LinkId>,
     /// The deadline of each barrier, and whether it also waits for the entries.
     barriers: Vec<(Time, RequestId, bool)>,
@@ -232,6 +232,7 @@ impl Node {
         }
         self.recovery.sessions.insert(link, Session::default());
         self.recovery.answers.remove(&link);
+        self.recovery.refusing_links.remove(&link);
         if self.recovery.gate == (Gate::Closed { deadline: None }) {
             let timeout = if self.is_restored() { RESTORE_TIMEOUT } else { START_TIMEOUT };
             self.recovery.gate = Gate::Closed { deadline: Some(now + timeout) };

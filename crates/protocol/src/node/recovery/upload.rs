@@ -32,6 +32,8 @@ const MAX_LOCATOR_BLOCKS: usize = 16;
 /// A holder that is absent for longer than a weekend is replaced, if this node has itself run for [`MIN_UPTIME`].
 const MAX_ABSENCE: Duration = Duration::from_hours(3 * 24);
 const MIN_UPTIME: Duration = Duration::from_hours(1);
+/// Partners of closed trustlines fill the list only up to this, because half of the holders must answer after a loss.
+const MIN_HOLDER_COUNT: usize = 2;
 
 /// How many entries of each link a holder has.
 type LogCounts = BTreeMap<LinkId, u64>;
@@ -228,7 +230,6 @@ impl Node {
     fn may_hold(&self, link: LinkId) -> bool {
         let trustline = self.get_trustline(link);
         !(trustline.is_blocked
-            || trustline.is_side_closed()
             || self.excluded_trustlines.contains(&trustline.id)
             || self.recovery.refusing_links.contains(&link))
     }
@@ -253,8 +254,11 @@ impl Node {
                 && self.may_hold(*link)
         };
         let candidates = self.recovery.sessions.iter().filter(|(link, session)| is_candidate(link, session));
-        let holders = present.into_iter().chain(candidates.map(|(link, _)| *link)).chain(absent).take(count);
-        let holders = BTreeSet::from_iter(holders);
+        let is_open = |link: &LinkId| !self.get_trustline(*link).is_side_closed();
+        let partners = present.into_iter().chain(candidates.map(|(link, _)| *link));
+        let mut holders = BTreeSet::from_iter(partners.clone().chain(absent).filter(is_open).take(count));
+        let missing_count = count.min(MIN_HOLDER_COUNT).saturating_sub(holders.len());
+        holders.extend(partners.filter(|link| !is_open(link)).take(missing_count));
         if holders == BTreeSet::from_iter(old_holders.iter().copied()) {
             return false;
         }
@@ -462,8 +466,14 @@ impl Node {
     /// Returns confirmed entries of `link` that follow the first `entry_count`, if there are any.
     fn read_log_part(&self, link: LinkId, entry_count: u64) -> Option<LogPart> {
         let trustline = self.get_trustline(link);
-        let limit = trustline.record.state.head.entry_count.checked_sub(entry_count).filter(|&count| count > 0)?;
-        let archive = &self.effects.archive;
+        let (head, archive) = (trustline.record.state.head, &self.effects.archive);
+        let limit = head.entry_count.checked_sub(entry_count).filter(|&count| count > 0)?;
+        // Until the next write, the archive may still have a tail that the follower's entries have replaced.
+        if trustline.side == Side::Sequencer
+            && archive.read_entries(link, head.entry_count, 1).pop()?.get_head() != head
+        {
+            return None;
+        }
         let mut entries = archive.read_entries(link, entry_count + 1, PART_ENTRY_COUNT.min(limit as usize));
         // A follower's log must end at an entry that the sequencer has signed.
         while entries.pop_if(|last| trustline.side == Side::Follower && last.sequencer_signature.is_none()).is_some() {}
