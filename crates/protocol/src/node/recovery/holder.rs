@@ -144,6 +144,11 @@ impl Node {
             account.old_bytes += std::mem::take(&mut account.snapshot_bytes);
             account.snapshot_index = account.next_index;
         }
+        if header.discards_logs {
+            let [start, end] = [0, account.next_index].map(|index| format_segment_key(link, true, index));
+            self.effects.write_deferred(Write::DeleteRecords(start..end));
+            account.log_bytes = 0;
+        }
         if header.ends_snapshot {
             let [start, end] = [0, account.snapshot_index].map(|index| format_segment_key(link, false, index));
             self.effects.write_deferred(Write::DeleteRecords(start..end));
@@ -188,10 +193,11 @@ impl Node {
         let (end, mut segments, mut byte_count) = (get_prefix_end(&prefix), Vec::new(), 0);
         let is_blocked = self.is_owner_blocked(link);
         let key = self.recovery.held.fetch_keys.entry(link).or_insert(prefix);
-        if *key == end || is_blocked {
-            return Err("a fetch beyond the end of the recovery record, or with a blocked key".into());
+        if *key == end {
+            return Err("a fetch beyond the end of the recovery record".into());
         }
-        while byte_count < FETCH_BYTES
+        while !is_blocked
+            && byte_count < FETCH_BYTES
             && segments.len() < MAX_FETCHED_SEGMENTS
             && let Some(record) = self.effects.archive.read_records(key, &end, 1).pop()
         {
