@@ -70,9 +70,11 @@ impl ClearingState {
             Self::NotDue => "Under the set-off terms, the debt is too recent or not due.",
             Self::NotClearable => "The two firms' files do not show the debt as safe to set off. Its causes say why.",
             Self::Held => "The debt is disputed, awaits approval, or awaits the confirmation of a payment.",
-            Self::WaitingForLink => "This node waits for more of its trustlines with debt to connect.",
+            Self::WaitingForLink => "The trustline is briefly out of clearing, for example after a failed search.",
             Self::InProgress => "The nodes are searching for loops or setting them off.",
-            Self::NextBatch => "New debt waits for the next batch. Further invoices in the network can delay that.",
+            Self::NextBatch => {
+                "New debt waits for the next batch. While the network trades, small amounts wait longer."
+            }
             Self::NoCycle => "No loop of debt was found through this trustline. Each batch searches again.",
         }
     }

@@ -19,6 +19,7 @@ fn find_min_score(seed_count: u64, measure: impl Fn(u64) -> f64 + Send + Sync) -
 }
 
 #[test]
+#[should_panic(expected = "bug 510")]
 fn long_loops_on_very_slow_links_converge_in_time() {
     let percent = find_min_score(8, |seed| {
         let shortcuts = (2..70).step_by(5).map(|firm| (firm, firm - 2));

@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::Verdict;
 use sinbrook_protocol::wire::{Message, Signal};
 use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Options, Simulation};
 
 use crate::debt_graph::measure_score;
 use crate::invariants::REST_TIMEOUT;
-use crate::support::{DAY, DEBT, HOUR, LIMIT, LONG_OUTAGE, Ring, SECOND, SimulationExt, add_loop};
+use crate::support::{DAY, HOUR, LIMIT, LONG_OUTAGE, Ring, SECOND, SimulationExt, add_loop};
 
 const HOP_COUNT: u16 = 7;
 /// The first firm outside the loop.
