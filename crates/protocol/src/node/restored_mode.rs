@@ -16,10 +16,12 @@ impl Node {
         self.restored_mode.outbox_end.is_some()
     }
 
-    /// Returns whether the driver should read no more frames until the next write has started. In restored mode every peer
+    /// Returns whether the driver should read no more frames until the next write has started. After a loss every peer
     /// sends a window of entries at once, which then wait in the sockets instead of in memory.
     pub fn has_catch_up_backlog(&self) -> bool {
-        self.is_restored() && self.effects.is_sync_required() && self.effects.get_write_count() >= MAX_CATCH_UP_WRITES
+        self.is_catching_up()
+            && self.effects.is_sync_required()
+            && self.effects.get_write_count() >= MAX_CATCH_UP_WRITES
     }
 
     /// Returns the wall clock at which the node has last entered restored mode.

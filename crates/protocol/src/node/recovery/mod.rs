@@ -103,6 +103,8 @@ pub(super) struct Recovery {
     ignores_logs: bool,
     /// The links that have not caught up since a loss, with the number of entries that each is known to have had.
     stale_counts: BTreeMap<LinkId, u64>,
+    /// The connected links that fetch entries after a loss.
+    catching_up_links: BTreeSet<LinkId>,
     /// The links that have lost entries, or may have, with the number of those that are known.
     lost_counts: BTreeMap<LinkId, u64>,
     changes: Changes,
@@ -248,6 +250,7 @@ impl Node {
     /// Takes the end of the connection of `link`.
     pub(super) fn end_recovery_session(&mut self, link: LinkId) {
         self.recovery.deferred_starts.remove(&link);
+        self.recovery.catching_up_links.remove(&link);
         self.recovery.held.end_session(link);
         self.recovery.needs_review |= self.recovery.sessions.remove(&link).is_some();
     }
@@ -317,6 +320,7 @@ impl Node {
         let Some(session) = self.recovery.sessions.get(&link) else { return };
         let (has_peer_lost_disk, is_stale) = (session.has_peer_lost_disk, self.has_lost_disk(link));
         let entry_count = self.links[link.get_index()].replica.record.state.head.entry_count;
+        self.recovery.catching_up_links.remove(&link);
         let known_count = self.recovery.stale_counts.remove(&link);
         let lost_count = known_count.unwrap_or(0).saturating_sub(entry_count);
         if lost_count > 0 || (is_stale && has_peer_lost_disk) {
@@ -326,13 +330,20 @@ impl Node {
         self.recovery.needs_review |= self.recovery.locator.holders.len() < self.recovery.holder_count;
     }
 
+    /// Returns whether peers may be sending the entries of a lost disk. The holders can end restored mode before that.
+    pub fn is_catching_up(&self) -> bool {
+        self.is_restored() || !self.recovery.catching_up_links.is_empty()
+    }
+
     fn has_lost_disk(&self, link: LinkId) -> bool {
         let has_caught_up = self.links[link.get_index()].caught_up_count.is_some();
         self.recovery.stale_counts.contains_key(&link) || (self.is_restored() && !has_caught_up)
     }
 
     fn report_lost_disk(&mut self, link: LinkId) {
-        if self.has_lost_disk(link) && self.supports_recovery(link) {
+        let has_lost_disk = self.has_lost_disk(link);
+        self.recovery.catching_up_links.extend(has_lost_disk.then_some(link));
+        if has_lost_disk && self.supports_recovery(link) {
             self.send_message(link, Message::Recovery(RecoveryMessage::LostDisk));
         }
     }
