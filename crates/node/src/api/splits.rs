@@ -6,9 +6,9 @@ use sinbrook_books::report::awaited::list_awaited_set_offs;
 use sinbrook_books::report::entries::{LogEntry, SettleOutcome};
 use sinbrook_books::report::{Direction, FirmHistory};
 use sinbrook_protocol::identity::LiftId;
-use sinbrook_protocol::ledger::{Outcome, Side};
+use sinbrook_protocol::ledger::{self, Operation, Outcome, Side};
 use sinbrook_protocol::lift::{Split, SplitEdge};
-use sinbrook_protocol::storage::TrustlineRecord;
+use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord};
 use sinbrook_protocol::{Amount, Digest, LinkId, PublicKey, Signature, Signer, TrustlineId};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -133,12 +133,17 @@ fn describe_edge(
     reader: &Reader,
     own_key: PublicKey,
     edge: SplitEdge,
-    direction: Direction,
+    cancel_direction: Direction,
 ) -> Result<Option<EdgeItem>, ApiError> {
     let Some(record) = reader.read_trustline(edge.link)? else { return Ok(None) };
     let history = FirmHistory::read(reader, edge.link, [own_key, record.peer_key], record.state.head.entry_count)?;
     let mut entries = reader.read_confirmed_entries(edge.link, edge.reserve_sequence, 1)?;
     entries.extend(reader.read_confirmed_entries(edge.link, edge.settle_sequence, 1)?);
+    let is_restore = |stored: &StoredEntry| matches!(stored.entry.operation, Operation::Reserve(reserve) if reserve.direction == ledger::Direction::Restore);
+    let direction = match (cancel_direction, entries.iter().any(is_restore)) {
+        (Direction::Payable, false) | (Direction::Receivable, true) => Direction::Payable,
+        _ => Direction::Receivable,
+    };
     let signed_head = record.peer_head.filter(|signed| signed.head.entry_count >= edge.settle_sequence);
     Ok(Some(EdgeItem {
         trustline_id: TrustlineId::from_keys(own_key, record.peer_key),

@@ -38,7 +38,7 @@ const ACCEPTS_FLAG: u64 = 1 << 63;
 /// Set in the id of a callback if the caller has no trustline with the partner. An earlier release repeats the id.
 const UNKNOWN_CALLER_FLAG: u64 = 1 << 62;
 const COPY_BUFFER_BYTES: usize = 16 << 10;
-/// The longest drain. It exceeds the early window of a lift of 12 hops.
+/// The longest drain. It exceeds the reveal timeout and the unlock delay of a lift of 12 hops.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(15);
 /// The notice is repeated for the sessions that were in their handshake.
 const DRAIN_NOTICE_INTERVAL: Duration = Duration::from_secs(2);

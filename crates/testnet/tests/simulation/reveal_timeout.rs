@@ -6,11 +6,11 @@ use rand::rngs::Xoshiro256PlusPlus as Random;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 use sinbrook_protocol::Amount;
-use sinbrook_testnet::simulator::{Fault, FaultKind, Options, Simulation};
+use sinbrook_testnet::simulator::{Fault, FaultKind, Options, Simulation, build_invoice};
 
 use crate::debt_graph::{assert_scores, build_network, list_ring_edges, measure_score, post_invoices};
 use crate::invariants::REST_TIMEOUT;
-use crate::support::{SECOND, SimulationExt, add_loop};
+use crate::support::{LIMIT, Ring, SECOND, SimulationExt, add_loop};
 
 const HOP_COUNT: u32 = 12;
 
@@ -75,6 +75,30 @@ fn pauses_during_both_the_walk_and_the_claim_do_not_delay_the_release_after_a_fa
     let first_lead_times = (1..=30).into_par_iter().map(|step_count| step_count * SECOND / 20);
     let count: usize = first_lead_times.map(|lead_time| count_unreleased_edges(&[lead_time, SECOND / 4])).sum();
     assert_eq!(count, 0, "bug 518: edges between running firms are reserved after 10 s");
+}
+
+/// Each failed lift extends the reveal timeout of the next one.
+#[test]
+#[should_panic(expected = "bug 514")]
+fn retried_lift_through_a_slow_disk_holds_the_other_edges_for_at_most_ten_seconds_and_two_syncs() {
+    let count_late_edges = |seed: u64| {
+        let (hop_count, sync_time) = (4 + (seed % 9) as u16, SECOND + (seed % 31) as u32 * SECOND / 10);
+        let mut ring = Ring::start(hop_count, Options { seed, link_delay: Duration::from_millis(30), ..Options::default() });
+        let slow_firm = ring.get_firm(seed as u16 / 9 % hop_count);
+        ring.simulation.start_fault(FaultKind::SlowDisk(slow_firm, sync_time), 300 * SECOND);
+        // These writes keep the disk busy.
+        let (spare_firm, now) = (u32::from(hop_count), ring.simulation.get_time());
+        ring.simulation.open_trustline([slow_firm, spare_firm], [LIMIT; 2]);
+        for index in 0..200 {
+            ring.simulation.submit(now + index * SECOND, slow_firm, spare_firm, build_invoice(index, Amount(1)));
+        }
+        ring.simulation.assert_promises(&[]);
+        let ends = ring.simulation.summarize_logs().into_iter().filter(|end| ![end.firm, end.peer].contains(&slow_firm));
+        let edges = ends.flat_map(|end| end.lift_edges);
+        edges.filter(|edge| edge.get_lock_duration().unwrap() > 10 * SECOND + 2 * sync_time).count()
+    };
+    let count: usize = (0..600).into_par_iter().map(count_late_edges).sum();
+    assert_eq!(count, 0, "bug 514: edges between other firms are locked for longer");
 }
 
 #[test]

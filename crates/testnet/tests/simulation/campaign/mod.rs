@@ -144,7 +144,7 @@ impl Scenario {
         let recorder = Recorder::install(&mut simulation);
         let trade = Trade::open(&mut random, &mut simulation);
         assert!(simulation.run_until_idle(REST_TIMEOUT), "silence: opening the trustlines does not end");
-        if options.seed % 3 == 0 {
+        if options.seed.is_multiple_of(3) {
             // The first lifts commit on both sides of the time that decides their cut-off, or across midnight.
             let lead_time = choose_value(&mut random, &[Duration::ZERO, HOUR]) + draw_duration(&mut random, 5 * SECOND);
             simulation.run_until(get_next_cut_off(simulation.get_time()) - lead_time);
@@ -402,15 +402,6 @@ fn frozen_node_that_returns_during_the_pings_holds_the_other_edges_for_at_most_t
 #[test]
 fn proposal_after_idle_days_and_a_restart_with_a_slow_clock_cause_no_violation() {
     Scenario::new(14_006_880, NetworkSize::Small, WORKING_WEEK, 1).run().unwrap();
-}
-
-#[test]
-#[should_panic(expected = "bug 514: release")]
-fn retried_lift_through_a_slow_disk_holds_the_other_edges_for_at_most_ten_seconds_and_two_syncs() {
-    for seed in [14_011_387, 14_011_542, 14_024_078, 14_048_050] {
-        let result = Scenario::new(seed, NetworkSize::Small, WORKING_WEEK, 1).run();
-        result.unwrap_or_else(|error| panic!("bug 514: {error} with seed {seed}"));
-    }
 }
 
 #[test]
