@@ -83,7 +83,8 @@ fn pauses_during_both_the_walk_and_the_claim_do_not_delay_the_release_after_a_fa
 fn retried_lift_through_a_slow_disk_holds_the_other_edges_for_at_most_ten_seconds_and_two_syncs() {
     let count_late_edges = |seed: u64| {
         let (hop_count, sync_time) = (4 + (seed % 9) as u16, SECOND + (seed % 31) as u32 * SECOND / 10);
-        let mut ring = Ring::start(hop_count, Options { seed, link_delay: Duration::from_millis(30), ..Options::default() });
+        let mut ring =
+            Ring::start(hop_count, Options { seed, link_delay: Duration::from_millis(30), ..Options::default() });
         let slow_firm = ring.get_firm(seed as u16 / 9 % hop_count);
         ring.simulation.start_fault(FaultKind::SlowDisk(slow_firm, sync_time), 300 * SECOND);
         // These writes keep the disk busy.
@@ -93,7 +94,8 @@ fn retried_lift_through_a_slow_disk_holds_the_other_edges_for_at_most_ten_second
             ring.simulation.submit(now + index * SECOND, slow_firm, spare_firm, build_invoice(index, Amount(1)));
         }
         ring.simulation.assert_promises(&[]);
-        let ends = ring.simulation.summarize_logs().into_iter().filter(|end| ![end.firm, end.peer].contains(&slow_firm));
+        let ends =
+            ring.simulation.summarize_logs().into_iter().filter(|end| ![end.firm, end.peer].contains(&slow_firm));
         let edges = ends.flat_map(|end| end.lift_edges);
         edges.filter(|edge| edge.get_lock_duration().unwrap() > 10 * SECOND + 2 * sync_time).count()
     };

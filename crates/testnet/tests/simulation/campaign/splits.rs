@@ -123,7 +123,7 @@ fn random_faults_past_the_deadlines_do_not_split_the_reachable_end_of_a_cut_link
         let result = Scenario::new(seed, NetworkSize::Small, &[Severity::Overdue], 1).run();
         result.is_ok_and(|(_, counts)| counts.keys().any(|name| name.ends_with(REACHABLE_END)))
     };
-    // About 1 seed in 1,000 has such a split. A change of timing moves them, so the search continues past the known ones.
-    let seed = [393, 752].into_iter().chain(0..20_000).par_bridge().find_any(has_such_split);
+    // About 1 seed in 1,000 has such a split. A change of timing moves them, so the search continues past the known one.
+    let seed = [1253].into_iter().chain(0..20_000).par_bridge().find_any(has_such_split);
     assert_eq!(seed, None, "bug 801: this seed splits the reachable end");
 }
