@@ -24,6 +24,9 @@ pub enum Command {
         /// Keep set-offs provisional until the cut-off, so that better loops can replace them
         #[arg(long)]
         corrections: Option<Switch>,
+        /// Attest that this firm announces each transfer to the peer first, so that invoices can be set off whatever their dates
+        #[arg(long)]
+        payment_run: Option<Switch>,
     },
     /// Make a trustline's provisional amount a final set-off now, which pays invoices
     Finalize(PeerArguments),
@@ -88,11 +91,16 @@ fn parse_hours(text: &str) -> anyhow::Result<ClearingHours> {
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::SetOff { peer, terms, corrections: None } if terms == SetOffArguments::default() => print_terms(&peer),
+        Command::SetOff { peer, terms, corrections: None, payment_run: None }
+            if terms == SetOffArguments::default() =>
+        {
+            print_terms(&peer)
+        }
         Command::Finalize(peer) => peer.post_action("finalize"),
-        Command::SetOff { peer, terms, corrections } => {
+        Command::SetOff { peer, terms, corrections, payment_run } => {
             let ((client, id), mut change) = (peer.connect()?, json!(SetOffChange::from(terms)));
             change["corrections"] = json!(corrections.map(|switch| switch == Switch::On));
+            change["payment_run"] = json!(payment_run.map(|switch| switch == Switch::On));
             peer.action.print_receipt(client.put(&format!("/v1/trustlines/{id}/set-off"), &change)?)
         }
         Command::DefaultSetOff { terms, action } => {
@@ -156,11 +164,12 @@ fn print_terms(peer: &PeerArguments) -> anyhow::Result<()> {
     let trustline: Trustline = serde_json::from_value(response.clone())?;
     let describe_terms =
         |terms, corrections| describe_terms(terms) + if corrections { "" } else { ", without corrections" };
-    let describe_side = |TrustlineSide { set_off, consent, corrections, .. }: TrustlineSide| match consent {
-        Some(consent) => {
-            format!("{}; accepted the clause at {:.0}", describe_terms(set_off, corrections), consent.accepted_at)
+    let describe_side = |TrustlineSide { set_off, consent, corrections, payment_run, .. }: TrustlineSide| {
+        let terms = describe_terms(set_off, corrections) + if payment_run { "; announces each transfer" } else { "" };
+        match consent {
+            Some(consent) => format!("{terms}; accepted the clause at {:.0}", consent.accepted_at),
+            None => format!("{terms}; no acceptance of the clause is recorded"),
         }
-        None => format!("{}; no acceptance of the clause is recorded", describe_terms(set_off, corrections)),
     };
     let [own, other] = [trustline.own, trustline.peer].map(describe_side);
     let terms = describe_terms(trustline.set_off, trustline.corrections);

@@ -131,8 +131,20 @@ fn import_statements(mut arguments: BankArguments) -> anyhow::Result<()> {
     let is_preview = input.dry_run;
     if arguments.posted_through.is_none() && !arguments.yes && !is_preview && io::stdin().is_terminal() {
         arguments.posted_through = ask_posted_day(&post_files(&arguments, true)?)?;
+        if let Some(day) = find_missing_day(&post_files(&arguments, true)?) {
+            let question = format!("The files have no row of {day}. Do they cover all days from that one on?");
+            ask_confirmation(&question, &format!("nothing was imported; add the statements from {day} on"))?;
+            arguments.from = Some(day);
+        }
     }
-    arguments.input.print_reports(&post_files(&arguments, is_preview)?, &REPORT_COLUMNS)
+    let reports = post_files(&arguments, is_preview)?;
+    arguments.input.print_reports(&reports, &REPORT_COLUMNS)?;
+    find_missing_day(&reports).map_or(Ok(()), |day| bail!("the days from {day} on are not booked"))
+}
+
+/// Returns the day whose absence keeps the files of `reports` from being booked.
+fn find_missing_day(reports: &[Value]) -> Option<Date> {
+    reports.first()?["missing_day"].as_str()?.parse().ok()
 }
 
 /// Returns the day that the previews `reports` propose, once the owner has confirmed it.

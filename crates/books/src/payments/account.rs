@@ -71,6 +71,8 @@ pub trait LogReader {
 pub struct Account<'a> {
     /// The owner accepts that credits raise this firm's own debt.
     pub is_debt_confirmed: bool,
+    /// The log comes from an old or empty disk, so it may lack this firm's later documents.
+    pub has_lost_disk: bool,
     pub(super) view: &'a AccountView,
     pub(super) state: &'a TrustlineState,
     pub(super) log: &'a mut dyn AccountLog,
@@ -112,14 +114,7 @@ impl AccountView {
     /// Runs `query` on the account that this view and `logs` describe.
     pub fn read<T>(&self, logs: &impl LogReader, query: impl FnOnce(&mut Account) -> T) -> Result<T, ReportError> {
         logs.read_account(self.link, |state, log| {
-            let mut account = Account {
-                is_debt_confirmed: false,
-                view: self,
-                state,
-                log,
-                payment_numbers: None,
-                unsaved: BTreeMap::new(),
-            };
+            let mut account = Account::new(self, state, log);
             self.queued_documents.iter().for_each(|document| account.add_document(document.clone()));
             query(&mut account)
         })
@@ -146,7 +141,13 @@ impl AccountView {
     }
 }
 
-impl Account<'_> {
+impl<'a> Account<'a> {
+    /// Returns the account of `view` at one moment of its log, without unsaved documents.
+    pub(crate) fn new(view: &'a AccountView, state: &'a TrustlineState, log: &'a mut dyn AccountLog) -> Self {
+        let (is_debt_confirmed, has_lost_disk, payment_numbers, unsaved) = Default::default();
+        Self { is_debt_confirmed, has_lost_disk, view, state, log, payment_numbers, unsaved }
+    }
+
     /// Makes later queries see `document`, which this firm is about to issue.
     pub fn add_document(&mut self, document: Document) {
         self.unsaved.insert((document.get_kind(), document.number.clone()), document);

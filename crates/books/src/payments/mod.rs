@@ -5,6 +5,7 @@
 
 mod account;
 mod archive;
+mod attestation;
 mod classification;
 mod numbers;
 mod statement;

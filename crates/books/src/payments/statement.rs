@@ -11,6 +11,7 @@ use sinbrook_protocol::ledger::{CreditOrigin, Document, DocumentBody, DocumentKi
 use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 use utoipa::ToSchema;
 
+use super::attestation::{EnteredCredits, UNENTERED_CAUSE, build_question};
 use super::classification::{Classifier, Part, Role};
 use super::numbers::{
     CREDIT_LABEL, OWN_DEBIT_LABEL, RETURN_LABEL, format_number, format_prefix, get_transfer_id, list_row_keys,
@@ -89,6 +90,10 @@ pub struct BankReport {
     /// With the source `bank`, the last whole day that the files seem to have, to be confirmed as `posted_through`.
     #[schema(value_type = Option<String>, format = Date)]
     pub proposed_posted_through: Option<Date>,
+    /// The files start after this day, which no import has covered, so `posted_through` books nothing. `from` states that
+    /// they cover it.
+    #[schema(value_type = Option<String>, format = Date)]
+    pub missing_day: Option<Date>,
     /// What the owner should know about the whole import.
     pub warnings: Vec<String>,
     /// How the columns of a CSV file are read.
@@ -172,7 +177,7 @@ pub fn plan_statements(
         if !rows.is_empty() || new_day.is_some() {
             let period = Period { source, old_day, new_day };
             view.read(logs, |account| {
-                AccountPlanner { account, firm, options, period, plan: &mut plan }.plan_rows(rows)
+                AccountPlanner { account, firm, options, period, entered: None, plan: &mut plan }.plan_rows(rows)
             })?;
         }
         plan.attestations.extend(new_day.map(|day| (link, build_posted_through(day, next_day))));
@@ -181,6 +186,7 @@ pub fn plan_statements(
     for report in &mut plan.reports {
         report.proposed_posted_through =
             last_day.min(firm.today.yesterday().ok()).filter(|_| firm.source == Source::Bank);
+        report.missing_day = gap_days.iter().min().copied();
         report.warnings.extend(warning.clone());
     }
     plan.remove_skipped_items();
@@ -252,7 +258,7 @@ fn classify_rows(
             }
         }
     }
-    BankReport { layout, items, skipped, proposed_posted_through: None, warnings, column_layout }
+    BankReport { layout, items, skipped, proposed_posted_through: None, missing_day: None, warnings, column_layout }
 }
 
 impl MatchedTransaction {
@@ -299,12 +305,18 @@ struct AccountPlanner<'a, 'b> {
     firm: &'a FirmView,
     options: &'a StatementOptions,
     period: Period,
+    /// With the source `typed`, the credits since the first row, if that is of a posted day.
+    entered: Option<EnteredCredits>,
     plan: &'a mut StatementPlan,
 }
 
 impl AccountPlanner<'_, '_> {
     fn plan_rows(&mut self, mut rows: Vec<Row>) {
         let first_index = self.plan.documents.len();
+        let first_day = rows.iter().map(|row| self.get_item(row).transaction.booking_date).min();
+        self.entered = (first_day
+            .filter(|day| self.period.source == Source::Typed && Some(*day) <= self.period.old_day))
+        .map(|day| self.account.read_entered_credits(to_protocol_date(day)));
         // The number of rows with each prefix that this import books or asks about without a pending credit of their own.
         let mut new_counts = BTreeMap::<String, usize>::new();
         rows.sort_by(|first, second| (first.item_index.0, &first.prefix).cmp(&(second.item_index.0, &second.prefix)));
@@ -320,9 +332,22 @@ impl AccountPlanner<'_, '_> {
                 .item_index
                 .map(|(report, index)| (reports[report].items[index].transaction.booking_date, report, index))
         });
-        if self.period.new_day.is_some() {
+        if let Some(day) = self.period.new_day {
             self.keep_unlisted_credits(new_counts);
+            self.account.plan_unbooked_credits(day).into_iter().for_each(|question| self.add_document(question, None));
         }
+    }
+
+    fn get_item(&self, row: &Row) -> &MatchedTransaction {
+        &self.plan.reports[row.item_index.0].items[row.item_index.1]
+    }
+
+    /// Returns whether the credit `row` follows the last complete export, and no typed payment may be its money.
+    fn is_unentered(&self, row: &Row) -> bool {
+        let (item, side) = (self.get_item(row), self.account.view.side);
+        let day = to_protocol_date(item.transaction.booking_date);
+        self.account.state.get_account(side).statements[side].is_none_or(|header| header.posted_through < day)
+            && self.entered.as_ref().is_some_and(|entered| !entered.may_record_row(day, &item.invoices))
     }
 
     /// Plans the `rows` of one file whose numbers have the same prefix. Returns how many are new to the log, and no
@@ -375,7 +400,7 @@ impl AccountPlanner<'_, '_> {
     /// amount that its file lacks.
     fn choose_action(&self, row: &Row, has_similar: bool) -> Action {
         let Period { source, old_day, new_day } = self.period;
-        let day = Some(self.plan.reports[row.item_index.0].items[row.item_index.1].transaction.booking_date);
+        let day = Some(self.get_item(row).transaction.booking_date);
         let is_archived = day <= self.options.archived_days.get(&self.account.view.id).copied();
         let (origin, doubt) = match &row.role {
             Role::OwnDebit => return Action::Report(CreditOrigin::OwnDebit, "the debtor has paid it".into()),
@@ -387,6 +412,9 @@ impl AccountPlanner<'_, '_> {
             has_similar.then(|| "another file has a row of this day and amount, which may be this one".into());
         if source != Source::Bank {
             return match origin {
+                CreditOrigin::UnclearCredit if day <= old_day && !has_similar && self.is_unentered(row) => {
+                    Action::Report(origin, UNENTERED_CAUSE.into())
+                }
                 _ if day <= old_day => Action::Skip("the source has all payments of its day"),
                 CreditOrigin::UnclearDebit if source == Source::Books => Action::Skip("the next export has it"),
                 CreditOrigin::UnclearDebit => Action::Report(origin, similar_cause.or(doubt).unwrap_or_default()),
@@ -473,10 +501,9 @@ impl AccountPlanner<'_, '_> {
             }
         });
         for (prefix, number, credit) in questions {
-            let text = Some(format_text("an earlier file had it, and its day was posted without it", None));
-            let body =
-                DocumentBody::PendingCredit(PendingCredit { origin: CreditOrigin::UnclearCredit, text, ..credit });
-            self.add_document(Document { number: format_number(&prefix, self.account.view.id, &number), body }, None);
+            let number = format_number(&prefix, self.account.view.id, &number);
+            let cause = "an earlier file had it, and its day was posted without it";
+            self.add_document(build_question(number, credit, cause), None);
         }
     }
 

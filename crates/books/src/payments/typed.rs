@@ -159,6 +159,12 @@ impl Account<'_> {
         } else {
             self.fill_from_announcement(&mut request)?;
             self.check_direction(is_confirmed, "payment")?;
+            // The number of a row is fixed, and a pending credit changes no balance.
+            if self.has_lost_disk && !(is_confirmed || is_pending || transfer.is_some()) {
+                let message = "this node was restored, and has not heard from the other firm's node since, so it does \
+                               not know whether a later payment has this money";
+                return Err(PaymentError::NeedsConfirmation(message.into()));
+            }
         }
         let PaymentRequest { number, amount, invoices, announcement, value_date, .. } = request;
         let amount =
@@ -183,8 +189,11 @@ impl Account<'_> {
         let (number, pending_number) = (number.trim().to_owned(), format!("credit note {}", get_number_key(&number)));
         let is_booked = self.find_own_document(DocumentKind::CreditNote, &number).is_some();
         // A statement has absorbed it, also if the source has changed since.
-        let is_reported = self.state.get_account(self.view.side).statements[self.view.side].is_some()
-            && self.find_own_document(DocumentKind::PendingCredit, &pending_number).is_some();
+        let statement = self.state.get_account(self.view.side).statements[self.view.side];
+        let is_reported = self.find_own_document(DocumentKind::PendingCredit, &pending_number).is_some_and(|pending| {
+            let day = statement.map(|header| header.posted_through);
+            matches!(pending.body, DocumentBody::PendingCredit(credit) if Some(credit.day) <= day)
+        });
         self.check_direction(decision.is_some() || is_booked || is_reported, "credit note")?;
         if is_booked || (self.view.get_source().0 != Source::Books && !is_reported) {
             let body = DocumentBody::CreditNote { amount, invoice, issue_date: issue_date.map(to_protocol_date) };

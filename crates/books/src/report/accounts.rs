@@ -88,13 +88,15 @@ impl From<(Cause, Amount)> for DebtPart {
     fn from((cause, amount): (Cause, Amount)) -> Self {
         let description = match cause {
             Cause::Held => "disputed, announced as paid, or awaiting approval",
-            Cause::Excluded => "excluded by the creditor",
+            Cause::Excluded => "excluded, or entered after its day was attested, until the creditor releases it",
             Cause::Unconfirmed => "not yet confirmed as open",
             Cause::Increase => "raised by a statement beyond what the debtor approved or was invoiced",
             Cause::Capped => "shown as less by another list, until the next statement",
             Cause::NotPayable => "shown as paid by the debtor",
             Cause::PendingCredit => "reported as paid, and not yet booked",
-            Cause::OutsideWindow => "just issued or nearly due, so a transfer may be on its way",
+            Cause::OutsideWindow => {
+                "just issued, nearly due, overdue or often paid early, so a transfer may be on its way"
+            }
             Cause::Immature => "too recent or not due under the set-off terms",
             Cause::Reserved => "being set off",
             Cause::SetOffDisabled => "out of set-offs under the terms",

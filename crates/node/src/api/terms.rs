@@ -54,6 +54,9 @@ struct TrustlineSetOffChange {
     delay_hours: Option<u16>,
     /// Lifts stay provisional until the cut-off. If either firm switches this off, they are final at once.
     corrections: Option<bool>,
+    /// This firm attests that it announces each transfer to the peer before it sends it. The peer's imported invoices can
+    /// then be set off whatever their dates.
+    payment_run: Option<bool>,
 }
 
 impl SetOffChange {
@@ -211,11 +214,12 @@ async fn put_limits(
 async fn put_set_off(
     State(state): State<AppState>,
     Path(id): Path<TrustlineId>,
-    Json(TrustlineSetOffChange { enabled, after_due_date, delay_hours, corrections }): Json<TrustlineSetOffChange>,
+    Json(change): Json<TrustlineSetOffChange>,
 ) -> Result<Receipt, ApiError> {
+    let TrustlineSetOffChange { enabled, after_due_date, delay_hours, corrections, payment_run } = change;
+    let own_settings = [corrections.map(Setting::Corrections), payment_run.map(Setting::PaymentRun)];
     let settings = SetOffChange { enabled, after_due_date, delay_hours }.list_settings();
-    let build_body =
-        move |_: &Node, _| build_amendment(settings.into_iter().chain([corrections.map(Setting::Corrections)]));
+    let build_body = move |_: &Node, _| build_amendment(settings.into_iter().chain(own_settings));
     submit_change(&state, id, build_body).await
 }
 

@@ -151,6 +151,10 @@ pub struct TrustlineSide {
     #[serde(default)]
     #[schema(required)]
     pub corrections: bool,
+    /// The firm attests that it announces each of its transfers before it sends it.
+    #[serde(default)]
+    #[schema(required)]
+    pub payment_run: bool,
     /// The firm's latest acceptance of the set-off clause.
     pub consent: Option<SetOffConsent>,
     /// The number that the firm gave as its own in a company or tax register.
@@ -183,6 +187,7 @@ impl TrustlineSide {
             clearable,
             set_off: (*set_off).into(),
             corrections: !forbids_corrections,
+            payment_run: state.parties[side].has_payment_run,
             consent: consent.map(|consent| SetOffConsent {
                 accepted_at: to_timestamp(consent.accepted_at),
                 set_off: consent.terms.into(),

@@ -14,7 +14,7 @@ use sinbrook_protocol::ledger::Source;
 use sinbrook_protocol::node::DocumentState;
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Service, ServiceError};
+use super::{AccountView, Service, ServiceError};
 use crate::contacts::Contacts;
 use crate::transfer_archive::read_known_rows;
 
@@ -119,6 +119,7 @@ impl Service {
         }?;
         let (mut views, mut result) = (self.read_accounts().await, PostedDay::default());
         views.retain(|view| matches!(view.get_source(), (Source::Typed, old_day) if old_day < Some(day)));
+        self.ask_about_unbooked_credits(views.clone(), day).await?;
         let documents = Vec::from_iter(views.iter().map(|view| (view.link, build_posted_through(day, None))));
         for (view, state) in views.iter().zip(self.submit_plan(guard, documents).await?) {
             match state {
@@ -128,6 +129,24 @@ impl Service {
             }
         }
         Ok(result)
+    }
+
+    /// Issues the questions that must precede the attestation of `day` on `views`. The caller has started a plan.
+    pub(super) async fn ask_about_unbooked_credits(
+        self: &Arc<Self>,
+        views: Vec<AccountView>,
+        day: Date,
+    ) -> Result<(), ServiceError> {
+        let plan_questions = move |ledger: &_| {
+            let mut questions = Vec::new();
+            for view in &views {
+                let documents = view.read(ledger, |account| account.plan_unbooked_credits(day));
+                questions.extend(documents.map_err(ServiceError::internal)?.into_iter().map(|item| (view.link, item)));
+            }
+            Ok::<_, ServiceError>(questions)
+        };
+        let questions = self.read_ledger(plan_questions).await?;
+        self.submit_chunks(None, questions).await?.into_iter().try_for_each(|result| result.map(drop))
     }
 }
 

@@ -50,13 +50,17 @@ impl Service {
         let guard = if names_transfer { Some(self.start_plan().await) } else { None };
         let match_spellings = move |node: &Node| {
             requests.iter_mut().for_each(|(_, request)| request.match_spellings(node));
-            requests
+            let links = requests.iter().filter_map(|(_, request)| node.find_link(request.get_trustline_id()));
+            let lost_links = BTreeSet::from_iter(links.filter(|link| node.has_lost_disk(*link)));
+            (requests, lost_links)
         };
-        let requests = self.engine.look_up(match_spellings).await;
+        let (requests, lost_links) = self.engine.look_up(match_spellings).await;
         let (mut views, firm) =
             (self.read_selected_accounts((!names_transfer).then_some(ids)).await, self.get_firm_view());
         views.iter_mut().for_each(|view| drop(view.adopt_source(&firm)));
-        let plans = self.read_ledger(move |ledger| plan_all(&firm, &views, ledger, requests, raises_limit)).await?;
+        let plans = self
+            .read_ledger(move |ledger| plan_all(&firm, &views, ledger, requests, raises_limit, &lost_links))
+            .await?;
         Ok((plans, guard))
     }
 
@@ -101,6 +105,7 @@ fn plan_all(
     ledger: &Reader,
     requests: Vec<(usize, DocumentRequest)>,
     raises_limit: bool,
+    lost_links: &BTreeSet<LinkId>,
 ) -> Result<Plans, ServiceError> {
     let (mut by_trustline, mut decided_ids, mut plans) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new(), Plans::new());
     for (index, request) in requests {
@@ -113,7 +118,7 @@ fn plan_all(
     for view in views {
         let Some(requests) = by_trustline.remove(&view.id) else { continue };
         let plan_trustline = |account: &mut Account| {
-            account.is_debt_confirmed = raises_limit;
+            (account.is_debt_confirmed, account.has_lost_disk) = (raises_limit, lost_links.contains(&view.link));
             for (index, request, transfer) in requests {
                 let recorded = transfer.as_ref().and_then(|transfer| transfer.as_ref().ok()).cloned();
                 let Some(result) = plan_request(firm, account, request, transfer) else { continue };

@@ -5,11 +5,15 @@ use std::time::Duration;
 
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, Exclusion, MAX_NAMED_INVOICES, Source};
+use sinbrook_books::payments::Transfer;
+use sinbrook_protocol::ledger::{
+    CreditOrigin, Document, DocumentBody, DocumentKind, Exclusion, MAX_NAMED_INVOICES, Source,
+};
 use sinbrook_protocol::node::TrustlineView;
 use sinbrook_protocol::{LinkId, Node, TrustlineId};
 use utoipa::ToSchema;
 
+use super::transfers::{TransferFilter, TransferState};
 use super::{Receipt, Service, ServiceError};
 use crate::calendar::{read_wall_clock, to_civil_date};
 use crate::contacts::Contacts;
@@ -98,6 +102,12 @@ impl Service {
         let (status, source) = (self.get_source().await?, request.source);
         let bank_from =
             choose_first_bank_day(&status, &request, self.get_firm_view().today).map_err(ServiceError::invalid)?;
+        if status.source == Source::Books && source != Source::Books {
+            self.check_pending_credit_notes().await?;
+        }
+        if let Some(day) = bank_from.and_then(|day| day.yesterday().ok()).filter(|_| status.source == Source::Typed) {
+            self.ask_about_unbooked_credits(self.read_accounts().await, day).await?;
+        }
         let store_source = move |contacts: &mut Contacts| {
             if (contacts.source, contacts.bank_from) != (Some(source), bank_from) {
                 (contacts.source, contacts.bank_from, contacts.bank_posted_through) = (Some(source), bank_from, None);
@@ -124,6 +134,19 @@ impl Service {
                 Err(ServiceError::new(error.code, format!("{:?} keeps its source: {error}", account.peer_name)))
             }
             None => self.get_source().await,
+        }
+    }
+
+    /// Fails if a credit note waits for the next complete export, because no other source would book it.
+    async fn check_pending_credit_notes(&self) -> Result<(), ServiceError> {
+        let filter = TransferFilter { state: TransferState::Pending, ..TransferFilter::default() };
+        let transfers = self.list_transfers(filter, 0, usize::MAX).await?;
+        match transfers.iter().find(|transfer| transfer.credit.origin == CreditOrigin::CreditNote) {
+            None => Ok(()),
+            Some(Transfer { id, number, peer_name, .. }) => Err(ServiceError::invalid(format!(
+                "{number:?} for {peer_name:?} is in no complete export yet; import one that has it, or dismiss transfer \
+                 {id} and issue the credit note again after this change"
+            ))),
         }
     }
 

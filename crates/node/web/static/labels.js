@@ -20,6 +20,7 @@ const LABELS = {
   granted_limit: "They may owe you",
   issue_date: "Issue date",
   payable_account: "Payables account",
+  payment_run: "We announce each transfer before we send it",
   peer_address: "Their address",
   posted_through: "Payments recorded up to",
   receivable_account: "Receivables account",

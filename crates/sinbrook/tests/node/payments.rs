@@ -76,6 +76,23 @@ fn books_whole_days_once_across_a_kill_and_a_restore() {
 }
 
 #[test]
+fn restored_node_asks_before_it_books_a_payment_that_its_log_may_have() {
+    let firms = &mut Firms::launch();
+    let Firms { mill, bakery, .. } = firms;
+    let backup = write_backup(mill);
+    let build_arguments = |number| ["confirm-payment", "Bakery", number, "--unannounced", "--amount", "40"];
+    mill.run_json(&build_arguments("BANK-1"));
+    stop_peer(mill, bakery);
+    restore_backup(mill, &backup);
+    mill.start();
+    assert!(mill.run_failing(&build_arguments("Flour")).contains("was restored"));
+    bakery.start();
+    assert_eq!(firms.get_debt_and_hold()[0], "110.00");
+    firms.mill.run_json(&build_arguments("Bread"));
+    assert_eq!(firms.get_debt_and_hold()[0], "70.00");
+}
+
+#[test]
 fn posts_nothing_of_files_of_which_one_is_malformed() {
     let firms @ Firms { mill, .. } = &launch_with_bank();
     let first = write_statement(mill, "first", &[(3, "Bakery,30,A")]);
@@ -89,6 +106,36 @@ fn posts_nothing_of_files_of_which_one_is_malformed() {
     assert_eq!(warning, "row 2 names \"Bakery\" and has no amount, so it is skipped");
     assert!(mill.run_failing(&["posted-through", &format_day(1)]).contains("only a bank statement"));
     assert_eq!(firms.get_debt_and_hold(), ["150.00", "0.00"]);
+}
+
+#[test]
+fn fails_if_a_gap_keeps_the_attested_days_from_being_booked() {
+    let firms @ Firms { mill, .. } = &launch_with_bank();
+    let path = write_statement(mill, "csv", &[(1, "Bakery,30,A")]);
+    let arguments = ["bank-statement", &path, "--posted-through", &format_day(1)];
+    assert!(mill.run_failing(&arguments).contains(&format_day(3)));
+    mill.run_json(&[&arguments[..], &["--from", &format_day(3)]].concat());
+    assert_eq!(firms.get_debt_and_hold()[0], "120.00");
+}
+
+#[test]
+fn no_attestation_ends_a_listed_credit_that_was_never_entered() {
+    let (yesterday, today) = (format_day(1), format_day(0));
+    let commands: [&[&str]; 3] = [
+        &["posted-through", &yesterday],
+        &["source", "bank", "--from", &today],
+        &["import", "--posted-through", &yesterday],
+    ];
+    for command in commands {
+        let firms @ Firms { mill, .. } = &Firms::launch();
+        import_statement(mill, &[&write_statement(mill, "csv", &[(1, "Bakery,70,Flour")])]);
+        let path = mill.data_directory.with_extension("sales");
+        fs::write(&path, "Customer,Number,Amount\n").unwrap();
+        mill.run_json(&[command, path.to_str().filter(|_| command[0] == "import").as_slice()].concat());
+        assert_eq!(list_field(mill, "/v1/transfers", "amount"), json!(["70.00"]), "{command:?}");
+        mill.run_json(&["resolve-transfer", &find_transfer(mill), "record"]);
+        assert_eq!(firms.get_debt_and_hold()[0], "80.00");
+    }
 }
 
 #[test]

@@ -152,3 +152,43 @@ fn payables_and_exclusions_bound_what_is_clearable() {
     mill.run_json(&["exclude", "Bakery", "M-2", "--release"]);
     wait_for_amounts(&mill, trustline, ["1300.00", "800.00"]);
 }
+
+#[test]
+fn filtered_export_closes_nothing_until_it_is_confirmed() {
+    let (mill, customers) = (TestNode::launch("Mill"), ["Ash", "Birch", "Cedar", "Elm", "Fir", "Oak"]);
+    let peers = customers.map(TestNode::launch);
+    let trustlines = peers.each_ref().map(|peer| open_trustline(&mill, peer));
+    let rows = customers.map(|name| format!("{name},{name}-1,100"));
+    assert!(run_import(build_import(&mill, &[]), &build_export(&rows)).0);
+    trustlines.into_iter().for_each(|trustline| wait_for_amounts(&mill, trustline, ["100.00"; 2]));
+    assert!(read_failure(build_import(&mill, &[]), &build_export(&rows[..1])).contains("5 of the 6 customers"));
+    assert!(run_import(build_import(&mill, &["--yes"]), &build_export(&rows[..1])).0);
+    wait_for_amounts(&mill, trustlines[5], ["0.00"; 2]);
+}
+
+#[test]
+fn change_from_books_loses_no_pending_credit_note() {
+    let [mill, bakery] = ["Mill", "Bakery"].map(TestNode::launch);
+    let trustline = open_trustline(&mill, &bakery);
+    assert!(run_import(build_import(&mill, &[]), &build_export(["Bakery,M-1,1000"])).0);
+    mill.run_json(&["credit-note", "Bakery", "CN-1", "50"]);
+    let id = mill.run_json(&["transfers", "--all"])["items"][0]["id"].as_str().unwrap().to_owned();
+    assert!(mill.run_failing(&["source", "bank"]).contains(&id));
+    mill.run_json(&["resolve-transfer", &id, "dismiss"]);
+    mill.run_json(&["source", "bank"]);
+    mill.run_json(&["credit-note", "Bakery", "CN-1", "50"]);
+    wait_for_amounts(&mill, trustline, ["950.00"; 2]);
+}
+
+#[test]
+fn debtor_that_announces_each_transfer_has_overdue_invoices_set_off() {
+    let [mill, bakery] = ["Mill", "Bakery"].map(TestNode::launch);
+    let trustline = open_trustline(&mill, &bakery);
+    let export = build_export(["Bakery,M-1,1000"]).replace(&format_day(30), &format_day(-2));
+    assert!(run_import(build_import(&mill, &[]), &export).0);
+    for (switch, clearable) in [("on", "1000.00"), ("off", "0.00")] {
+        bakery.run_json(&["set-off", "Mill", "--payment-run", switch]);
+        wait_for_amounts(&mill, trustline, ["1000.00", clearable]);
+        assert_eq!(mill.get_trustline(trustline).unwrap().peer.payment_run, switch == "on");
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use jiff::civil::Date;
 use sinbrook_protocol::identity::Authenticator;
 use sinbrook_protocol::ledger::{
     AccountSummary, Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, Entry, EntryRules, History,
@@ -13,7 +14,7 @@ use sinbrook_protocol::{Amount, Time};
 use super::identity::SavedDocument;
 use crate::import::{FileSide, ImportState};
 use crate::numbers::hash_text;
-use crate::payments::{AccountLog, AccountView, LogReader};
+use crate::payments::{Account, AccountLog, AccountView, LogReader, build_posted_through};
 use crate::report::ReportError;
 
 /// The number of buffered rows at which they move to the table, where an insertion takes logarithmic time.
@@ -72,6 +73,18 @@ impl History for DraftHistory<'_> {
 
     fn record_event(&mut self, event: ItemEvent<'_>) {
         self.adjusted_count += usize::from(matches!(event, ItemEvent::Adjusted { .. }));
+    }
+}
+
+impl AccountLog for DraftHistory<'_> {
+    fn list_numbers(&self, issuer: Side, kind: DocumentKind, prefix: &str, limit: usize) -> Vec<(String, u64)> {
+        let mut numbers = self.stored.list_numbers(issuer, kind, prefix, limit.min(MAX_READ_COUNT));
+        numbers.retain(|(_, sequence)| *sequence <= self.entry_count);
+        let is_match = |key: &DocumentKey| (key.issuer, key.kind) == (issuer, kind) && key.number.starts_with(prefix);
+        let added = self.documents.iter().filter(|(key, _)| is_match(key));
+        numbers.extend(added.map(|(key, record)| (key.number.clone(), record.sequence)));
+        numbers.truncate(limit);
+        numbers
     }
 }
 
@@ -153,14 +166,7 @@ impl<'a> AccountDraft<'a> {
 
     /// Does the same for the numbers that start with `prefix`.
     pub fn list_prefixed_numbers(&self, issuer: Side, kind: DocumentKind, prefix: &str) -> Vec<(String, u64)> {
-        let mut numbers = self.history.stored.list_numbers(issuer, kind, prefix, MAX_READ_COUNT);
-        numbers.retain(|(_, sequence)| *sequence <= self.history.entry_count);
-        let added = self
-            .history
-            .documents
-            .iter()
-            .filter(|(key, _)| (key.issuer, key.kind) == (issuer, kind) && key.number.starts_with(prefix));
-        numbers.extend(added.map(|(key, record)| (key.number.clone(), record.sequence)));
+        let mut numbers = self.history.list_numbers(issuer, kind, prefix, MAX_READ_COUNT);
         numbers.sort_unstable_by_key(|(_, sequence)| *sequence);
         numbers
     }
@@ -199,6 +205,15 @@ impl<'a> AccountDraft<'a> {
             self.documents.extend(documents);
         }
         Ok(index)
+    }
+
+    /// Plans the questions of [`Account::plan_unbooked_credits`], and then the attestation of `day`.
+    pub fn post_day(&mut self, day: Date) {
+        let mut account = Account::new(self.account, &self.state, &mut self.history);
+        let questions = if self.account.ledger_version >= 7 { account.plan_unbooked_credits(day) } else { Vec::new() };
+        for document in questions.into_iter().chain([build_posted_through(day, None)]) {
+            self.add_document(document).ok();
+        }
     }
 
     /// Returns whether the log lacks the hold `document` and has debt for it to cover, or `document` is no hold.

@@ -18,7 +18,6 @@ use crate::calendar::to_protocol_date;
 use crate::import::item::{Closure, ItemStatus};
 use crate::import::{FileSide, ImportItem, ImportState, ItemKind, LegacyNotes, RowError};
 use crate::numbers::{get_number_key, hash_text};
-use crate::payments::build_posted_through;
 use crate::report::notices::format_notice_number;
 
 pub(super) const UNPOSTED_BILL_REASON: &str = "the supplier has posted no invoice with this number";
@@ -64,7 +63,7 @@ impl Planner<'_> {
         if let Some(day) =
             self.options.posted_through.filter(|_| has_receivables && has_debt && account_rows.source == Source::Typed)
         {
-            draft.add_document(build_posted_through(day, None)).ok();
+            draft.post_day(day);
         }
     }
 }
@@ -230,8 +229,13 @@ impl<'a> AccountRows<'a> {
             reason.or(is_late.then(|| "the bank statements that may have its payment are booked already".into()));
         let messages = [
             (item.amount < amount).then(|| {
-                let route =
-                    if self.source == Source::Bank { "the bank statement or a credit note books" } else { "record" };
+                let route = match (self.source, self.planner.context.firm.bank_from) {
+                    (Source::Bank, first_day) if item.issue_date < first_day => {
+                        "earlier bank rows do not count, so record with `confirm-payment --yes` what they have of"
+                    }
+                    (Source::Bank, _) => "the bank statement or a credit note books",
+                    _ => "record",
+                };
                 format!(
                     "it is posted at its total of {amount}; {route} the {} that is paid or credited",
                     amount - item.amount

@@ -4,6 +4,7 @@
 //! new documents, and only lowers what is clearable. No rule compares two amounts to decide whether they are the same
 //! money, and the documents carry the files' numbers, so they can wait in the outbox.
 
+mod concerns;
 mod counterparties;
 mod draft;
 mod identity;
@@ -18,8 +19,8 @@ mod tests;
 use std::collections::BTreeSet;
 
 use jiff::civil::Date;
-use sinbrook_protocol::LinkId;
 use sinbrook_protocol::ledger::{Document, DocumentBody, Rejection, Setting, Side, Source};
+use sinbrook_protocol::{Amount, LinkId};
 
 use self::counterparties::LinkResult;
 use self::draft::{AccountDraft, DraftReader};
@@ -85,6 +86,12 @@ pub fn plan_import(
         link.into_iter().for_each(|link| account_rows[link.get_index()].push(*row));
     }
     drop(rows);
+    if planner.is_statement(FileSide::Receivables) {
+        let has_debt = |(account, _): &(&AccountView, &Vec<Row>)| account.state.get_claims(account.side) > Amount::ZERO;
+        let debtors = context.accounts.iter().zip(&account_rows).filter(has_debt);
+        let omitted_count = debtors.clone().filter(|(_, rows)| rows.is_empty()).count();
+        plan.summary.concerns.extend(concerns::check_omitted_debtors(omitted_count, debtors.count()));
+    }
     let collected_links = planner.list_collected_links()?;
     for (account, rows) in context.accounts.iter().zip(account_rows) {
         let is_collected = collected_links.contains(&account.link);
@@ -284,6 +291,7 @@ impl<'a> Planner<'a> {
         for side in [FileSide::Payables, FileSide::Receivables] {
             let rows: Vec<_> = rows.iter().copied().filter(|row| row.side == side).collect();
             if side == FileSide::Receivables && !rows.is_empty() {
+                plan.summary.concerns.extend(self.check_side(draft, &rows));
                 self.plan_source(draft);
             }
             if self.is_statement(side) {
@@ -292,6 +300,11 @@ impl<'a> Planner<'a> {
             } else {
                 self.plan_list(draft, side, &rows, moved_invoices, plan);
             }
+        }
+        let excess = draft.state.get_over_limit_amount(account.side.get_opposite());
+        if excess > Amount::ZERO && !rows.is_empty() {
+            let peer_name = &account.peer_name;
+            plan.warnings.push(format!("{peer_name:?} owes {excess} more than its limit lets the balance show"));
         }
         let is_changed = old_balance != draft.get_balance() || draft.get_adjusted_count() > 0;
         let indexes = plan.documents.len()..plan.documents.len() + draft.documents.len();

@@ -180,7 +180,7 @@ impl Planner<'_> {
         (decrease > Amount::ZERO && has_bills && !has_payables).then(|| {
             format!(
                 "{:?} is a supplier too, and what it owes falls by {decrease}; if you have netted that against its \
-                 bills, import the complete payables of the same day first, or in the same command",
+                 bills, import the complete payables of the same day first",
                 draft.account.peer_name
             )
         })

@@ -166,6 +166,13 @@ impl Mill {
         leading.into_iter().chain([document]).try_for_each(|document| self.issue_document(index, OWN_SIDE, document))
     }
 
+    /// Issues `document`, which posts `day`, as the service does.
+    fn post_day(&self, index: usize, day: Option<Date>, document: Document) -> Result<(), String> {
+        let list_questions = |account: &mut Account| day.map(|day| account.plan_unbooked_credits(day));
+        let questions = self.list_views()[index].read(self, list_questions).unwrap().unwrap_or_default();
+        questions.into_iter().chain([document]).try_for_each(|document| self.issue_document(index, OWN_SIDE, document))
+    }
+
     /// Runs one step. A final `@2` selects the second trustline, and a `!` after the command confirms it.
     fn run_step(&mut self, step: &str) -> Result<(), String> {
         let (step, files) = step.split_once(": ").unwrap_or((step, ""));
@@ -179,7 +186,8 @@ impl Mill {
             ["source", source, ref days @ ..] => {
                 self.firm.source = serde_json::from_value(json!(source)).unwrap();
                 self.firm.bank_from = days.first().map(|day| parse_day(day));
-                return (0..2).try_for_each(|index| self.issue_document(index, OWN_SIDE, self.firm.build_source()));
+                let day = self.firm.bank_from.and_then(|day| day.yesterday().ok());
+                return (0..2).try_for_each(|index| self.post_day(index, day, self.firm.build_source()));
             }
             ["kill-after", count] => {
                 self.document_limit = count.parse().ok();
@@ -187,7 +195,12 @@ impl Mill {
             }
             ["import", ref days @ ..] => return self.import_files(files, days),
             ["posted-through", day] => {
-                return self.issue_document(index, OWN_SIDE, build_posted_through(parse_day(day), None));
+                return self.post_day(index, Some(parse_day(day)), build_posted_through(parse_day(day), None));
+            }
+            ["cap", invoice, open] => {
+                let day = self.list_views()[index].get_source().1.map(to_protocol_date).unwrap();
+                let (list, open) = (ItemList::Receivables, parse_amount(open));
+                (OWN_SIDE, &*format!("cap {}", day.0), DocumentBody::Cap { list, invoice: invoice.into(), open, day })
             }
             ["pay", number, amount, ref invoices @ ..] => {
                 return self.type_payment(

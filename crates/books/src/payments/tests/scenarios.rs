@@ -129,6 +129,12 @@ fn books_typed_money_only_with_the_source_typed() {
         ("row and typed payment", "pay P 300 INV-1042; import: 6,Corner Bakery,300,INV-1042; dismiss", "1000/1000"),
         ("unrelated payment of its amount", "import: 6,Corner Bakery,250,INV-1041; pay Cash 250 INV-1042", "1050/800 ?250"),
         ("posted day ends a row", "import: 6,Corner Bakery,300,A; pay P 300; posted-through 6; import: 6,Corner Bakery,300,B", "1000/1000"),
+        ("posted day ends no row that was never entered", "import: 6,Corner Bakery,300,A; posted-through 6", "1300/1000 ?300"),
+        ("nor one beside a payment for another invoice", "import: 6,Corner Bakery,300,INV-1042; pay P 50 INV-1041; posted-through 6; record", "950/950"),
+        ("nor one beside a recorded row", "import: 5,Corner Bakery,100,A / 6,Corner Bakery,300,B; record; posted-through 6", "1200/900 ?300"),
+        ("nor does the source bank", "import: 6,Corner Bakery,300,A; source bank 7", "1300/1000 ?300"),
+        ("row follows its posted day", "posted-through 6; import: 6,Corner Bakery,300,A; record; import: 6,Corner Bakery,300,B", "1000/1000"),
+        ("entered row follows its posted day", "pay P 300; posted-through 6; import: 6,Corner Bakery,300,A", "1000/1000"),
         ("import posts no unrecorded row", "import: 5,Corner Bakery,100,A; import 6: 6,Corner Bakery,300,B", "1300/900 ?100 ?300"),
         ("row quotes an announcement", "announce T-77 300; import: 6,Corner Bakery,300,T-77; record", "1000/1000"),
         ("confirmation after a credit note", "announce T 300 INV-1042; credit-note N 100 INV-1042; confirm T", "900/900"),
@@ -145,6 +151,10 @@ fn books_typed_money_only_with_the_source_typed() {
         ("typed payment without a row", "pay P 300; import 15 6: 6,Landlord,-5,A; record", "1000/1000"),
         ("cash", "pay! P 300; pay P 300", "1000/1000"),
         ("credit note", "credit-note N 100 INV-1042", "1200/1200"),
+        ("reduced row without a credit", "cap INV-1041 600; import 7 6: 6,Corner Bakery,300,INV-1042", "1000/600 ?400"),
+        ("dismissed reduction", "cap INV-1041 600; import 7 6: 6,Landlord,-5,A; dismiss; cap INV-1041 600; import 8: 8,Landlord,-5,A", "1300/1300"),
+        ("reduced row and its credit", "cap INV-1042 0; import 7: 6,Corner Bakery,300,Flour", "1000/1000"),
+        ("reduced row and its set-off", "set-off 400; cap INV-1041 600; import 7 6: 6,Landlord,-5,A", "900/900"),
         ("row quotes an announcement", "announce T-77 300; import 6: 6,Corner Bakery,300,T-77", "1000/1000"),
         ("267, 2147: other money", "announce T 300 INV-1042; import 6: 6,Corner Bakery,300,INV-1042 / 6,Corner Bakery,100,A", "900/600"),
         ("2141: beside a question", "announce T 600; import 6: 6,Holding,500,INV-1041", "1300/200 ?500"),
@@ -160,7 +170,8 @@ fn books_typed_money_only_with_the_source_typed() {
 fn ends_the_holds_of_earlier_releases_only_by_a_later_posted_day() {
     assert_scenarios(TYPED, &[
         ("663, 669: other money", "derived-hold import_1 400 INV-1041; source bank 2; import 6 2: 6,Corner Bakery,1000,INV-1041", "300/0"),
-        ("229, 664: its payment", "derived-hold import_1 300 INV-1042; source bank 2; import 15 2: 6,Corner Bakery,300,INV-1041", "1000/1000"),
+        ("229, 664: its payment", "derived-hold import_1 300 INV-1042; source bank 2; import 15 2: 6,Corner Bakery,300,INV-1041; dismiss", "1000/1000"),
+        ("nothing is booked for it", "derived-hold import_1 300 INV-1042; source bank 2; import 15 2: 6,Landlord,-5,A", "1300/1000 ?300"),
         ("455: before the opening day", "source bank 5; import 6 4: 4,Corner Bakery,400,INV-1041", "1300/1300"),
     ]);
 }

@@ -126,8 +126,18 @@ export function createSetOffTermsButton(id) {
         value: pending_changes.corrections ?? own.corrections,
         hint: "A set-off stays provisional until midnight UTC, so that a better loop can replace it. That clears more.",
       },
+      {
+        name: "payment_run",
+        type: "checkbox",
+        value: pending_changes.payment_run ?? own.payment_run,
+        hint: "Their imported invoices can then be set off whatever their dates. One that you pay unannounced may be paid twice.",
+      },
     ],
-    (changes) => ({ ...parseSetOffValues(changes).set_off, corrections: JSON.parse(changes.corrections ?? "null") }),
+    (changes) => ({
+      ...parseSetOffValues(changes).set_off,
+      corrections: JSON.parse(changes.corrections ?? "null"),
+      payment_run: JSON.parse(changes.payment_run ?? "null"),
+    }),
   );
 }
 

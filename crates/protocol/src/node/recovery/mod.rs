@@ -335,7 +335,8 @@ impl Node {
         self.is_restored() || !self.recovery.catching_up_links.is_empty()
     }
 
-    fn has_lost_disk(&self, link: LinkId) -> bool {
+    /// Returns whether the log of `link` comes from an old or empty disk, and has not caught up since.
+    pub fn has_lost_disk(&self, link: LinkId) -> bool {
         let has_caught_up = self.links[link.get_index()].caught_up_count.is_some();
         self.recovery.stale_counts.contains_key(&link) || (self.is_restored() && !has_caught_up)
     }
