@@ -2,6 +2,7 @@
 
 mod accounts;
 mod documents;
+mod entry_quota;
 mod keys;
 mod lifts;
 mod limits;
@@ -18,6 +19,7 @@ use crate::{
     Sides, Time, TrustlineId,
 };
 use documents::DocumentRules;
+use entry_quota::EntryQuota;
 pub use keys::KeyReplacement;
 pub use lifts::{LiftCapacity, MAX_OPEN_RESERVATIONS, Reservation};
 pub use provisional::Provisional;
@@ -49,6 +51,7 @@ pub struct TrustlineState {
     version_1_holds: Option<Sides<Amount>>,
     has_version_7_rules: bool,
     key_replacements: Vec<KeyReplacement>,
+    quota: EntryQuota,
 }
 
 /// What [`TrustlineState::apply`] derived from an entry.
@@ -118,6 +121,7 @@ impl TrustlineState {
             version_1_holds: Some(Sides::default()),
             has_version_7_rules: false,
             key_replacements: Vec::new(),
+            quota: EntryQuota::default(),
         }
     }
 
@@ -169,6 +173,7 @@ impl TrustlineState {
             Origin::Follower { nonce, .. } => return Err(Rejection::Invalid(format!("nonce {nonce} is not new"))),
         };
         self.check_rules(entry)?;
+        let quota = self.quota.charge_entry(entry, &self.parties[entry.get_author()])?;
         let old_balance = self.balance;
         let applied = self.apply_operation(entry, history)?;
         self.has_version_7_rules = entry.rules == EntryRules::Version7;
@@ -178,7 +183,7 @@ impl TrustlineState {
         self.get_allocator(entry, history).finish_entry(can_set_off);
         self.head = self.head.chain_entry(entry);
         self.booked_at = entry.booked_at;
-        self.follower_nonce = follower_nonce;
+        (self.follower_nonce, self.quota) = (follower_nonce, quota);
         Ok(Applied { debt_change: self.balance - old_balance, ..applied })
     }
 

@@ -137,7 +137,6 @@ fn concurrent_changes_of_the_contacts_share_a_thread() {
 }
 
 #[test]
-#[should_panic(expected = "bug 620")]
 fn neighbour_cannot_grow_the_log_without_moving_money() {
     let ([node, peer], trustline) = launch_pair();
     for limit in 1..=1_000 {
