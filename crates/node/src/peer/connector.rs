@@ -135,12 +135,9 @@ impl Endpoint {
     }
 
     async fn start_tls(&self, connector: &TlsConnector, socket: TcpStream) -> io::Result<(Stream, Peer)> {
-        let handshake = async {
-            let _suspension = ThreadPriority::suspend_boost();
-            let server_name = ServerName::from(socket.peer_addr()?.ip());
-            let mut stream = connector.connect(server_name, socket).await?.into();
-            self.identify_peer(&mut stream).await.map(|peer| (stream, peer))
-        };
-        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+        let _suspension = ThreadPriority::suspend_boost();
+        let server_name = ServerName::from(socket.peer_addr()?.ip());
+        let mut stream = timeout(HANDSHAKE_TIMEOUT, connector.connect(server_name, socket)).await??.into();
+        timeout(HANDSHAKE_TIMEOUT, self.identify_peer(&mut stream)).await?.map(|peer| (stream, peer))
     }
 }

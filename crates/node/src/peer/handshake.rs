@@ -12,7 +12,7 @@ use sinbrook_protocol::{Digest, Identity, LinkId, Node, PublicKey, Signer, Time,
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::connector::DialError;
@@ -27,6 +27,7 @@ use crate::transport::{
     Connection, ConnectionPath, DialTarget, DisconnectionCause, LENGTH_BYTES, PeerTable, decode_length, encode_message,
 };
 
+/// Bounds each round trip of a dialing node, and the whole handshake of a stranger at a listener.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_INBOUND_HANDSHAKES: usize = 256;
 const MAX_HANDSHAKE_MESSAGE_BYTES: usize = 4096;
@@ -165,64 +166,77 @@ impl Endpoint {
         path: ConnectionPath,
         caller_key: Option<PublicKey>,
     ) -> io::Result<()> {
-        let handshake = async {
-            self.wait_until_reachable().await;
-            let _suspension = ThreadPriority::suspend_boost();
-            socket::configure_stream(&stream)?;
-            let mut stream = Stream::from(self.acceptor.accept(stream).await?);
-            if stream.get_ref().1.alpn_protocol() == Some(tls::FIRST_PROTOCOL) {
-                return self.refuse_first_protocol(&mut stream).await;
+        let started_at = Instant::now();
+        let mut deadline = started_at + HANDSHAKE_TIMEOUT;
+        timeout_at(deadline, self.wait_until_reachable()).await?;
+        let _suspension = ThreadPriority::suspend_boost();
+        socket::configure_stream(&stream)?;
+        let mut stream = Stream::from(timeout_at(deadline, self.acceptor.accept(stream)).await??);
+        if stream.get_ref().1.alpn_protocol() == Some(tls::FIRST_PROTOCOL) {
+            return timeout_at(deadline, self.refuse_first_protocol(&mut stream)).await?;
+        }
+        let peer = timeout_at(deadline, self.identify_peer(&mut stream)).await??;
+        if caller_key.is_some_and(|key| key != peer.signing_key) {
+            return Err(io::Error::other("the caller has shown another key to the relay"));
+        }
+        // So far it has taken one round trip, and up to two follow. Only a partner gets more time for them.
+        let (round_trip, trustline) = (started_at.elapsed(), TrustlineId::from_keys(self.own_key, peer.first_key));
+        if 3 * round_trip > HANDSHAKE_TIMEOUT / 2
+            && peer.status.may_connect()
+            && timeout_at(deadline, self.engine.look_up(move |node| node.find_link(trustline))).await?.is_some()
+        {
+            deadline += 2 * round_trip;
+        }
+        timeout_at(deadline, self.answer_request(stream, peer, path)).await?
+    }
+
+    /// Reads the [`AdmissionRequest`] of `peer`, and serves it.
+    async fn answer_request(self: Arc<Self>, mut stream: Stream, peer: Peer, path: ConnectionPath) -> io::Result<()> {
+        let peer_key = peer.first_key;
+        let request = read_message(&mut stream).await;
+        if request.is_err() && peer.status.may_connect() {
+            self.record_key_refusal(peer_key).await;
+        }
+        let (credential, instance) = match request? {
+            AdmissionRequest::Trustline { credential, instance } => (credential, instance),
+            AdmissionRequest::OwnAddress(instance) if peer_key == self.own_key && peer.status.may_connect() => {
+                return self.answer_own_dial(&mut stream, instance).await;
             }
-            let peer @ Peer { first_key: peer_key, .. } = self.identify_peer(&mut stream).await?;
-            if caller_key.is_some_and(|key| key != peer.signing_key) {
-                return Err(io::Error::other("the caller has shown another key to the relay"));
+            AdmissionRequest::OwnAddress(_) => return Ok(()),
+            AdmissionRequest::Acceptance { proof } => {
+                return self.answer_acceptance(&mut stream, peer, proof).await;
             }
-            let request = read_message(&mut stream).await;
-            if request.is_err() && peer.status.may_connect() {
-                self.record_key_refusal(peer_key).await;
+            AdmissionRequest::Locator => {
+                let locator = self.engine.look_up(move |node| node.find_held_locator(peer.signing_key)).await;
+                return write_message(&mut stream, &locator).await;
             }
-            let (credential, instance) = match request? {
-                AdmissionRequest::Trustline { credential, instance } => (credential, instance),
-                AdmissionRequest::OwnAddress(instance) if peer_key == self.own_key && peer.status.may_connect() => {
-                    return self.answer_own_dial(&mut stream, instance).await;
-                }
-                AdmissionRequest::OwnAddress(_) => return Ok(()),
-                AdmissionRequest::Acceptance { proof } => {
-                    return self.answer_acceptance(&mut stream, peer, proof).await;
-                }
-                AdmissionRequest::Locator => {
-                    let locator = self.engine.look_up(move |node| node.find_held_locator(peer.signing_key)).await;
-                    return write_message(&mut stream, &locator).await;
-                }
-                AdmissionRequest::Offer { .. } => return self.answer_offer(&mut stream, peer).await,
-                // A relay's partner does not relay in turn, so that a chain of sessions cannot bypass its admission.
-                AdmissionRequest::Forward { .. } if path.get_relay_address().is_some() => return Ok(()),
-                AdmissionRequest::Forward { target_key } => {
-                    tokio::spawn(self.clone().forward_stream(Box::new(stream), peer.signing_key, target_key));
-                    return Ok(());
-                }
-                AdmissionRequest::Callback { .. } if !peer.status.may_connect() => return Ok(()),
-                AdmissionRequest::Callback { call_id } => {
-                    let relay = self.relay.as_ref().ok_or_else(|| io::Error::other("this node does not relay"))?;
-                    relay.accept_callback(stream, peer, call_id);
-                    return Ok(());
-                }
-            };
-            if credential.is_none() {
-                self.complete_waiting_acceptance(peer).await?;
+            AdmissionRequest::Offer { .. } => return self.answer_offer(&mut stream, peer).await,
+            // A relay's partner does not relay in turn, so that a chain of sessions cannot bypass its admission.
+            AdmissionRequest::Forward { .. } if path.get_relay_address().is_some() => return Ok(()),
+            AdmissionRequest::Forward { target_key } => {
+                tokio::spawn(self.clone().forward_stream(Box::new(stream), peer.signing_key, target_key));
+                return Ok(());
             }
-            // A lost trustline comes back also for an unapproved key, so that the owner can approve that again.
-            let link = self.engine.call_node(move |node| node.admit_peer(peer_key, credential.as_ref())).await;
-            let result = match peer.status.may_connect() {
-                true => link.ok_or_else(|| format!("no trustline with {peer_key}")),
-                false => Err(KEY_REFUSAL.into()),
-            };
-            write_message(&mut stream, &result.as_ref().map(drop)).await?;
-            let link = result.map_err(io::Error::other)?;
-            self.admit_instance(&mut stream, link, instance).await?;
-            self.attach_stream(link, peer, instance, stream, path).await
+            AdmissionRequest::Callback { .. } if !peer.status.may_connect() => return Ok(()),
+            AdmissionRequest::Callback { call_id } => {
+                let relay = self.relay.as_ref().ok_or_else(|| io::Error::other("this node does not relay"))?;
+                relay.accept_callback(stream, peer, call_id);
+                return Ok(());
+            }
         };
-        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+        if credential.is_none() {
+            self.complete_waiting_acceptance(peer).await?;
+        }
+        // A lost trustline comes back also for an unapproved key, so that the owner can approve that again.
+        let link = self.engine.call_node(move |node| node.admit_peer(peer_key, credential.as_ref())).await;
+        let result = match peer.status.may_connect() {
+            true => link.ok_or_else(|| format!("no trustline with {peer_key}")),
+            false => Err(KEY_REFUSAL.into()),
+        };
+        write_message(&mut stream, &result.as_ref().map(drop)).await?;
+        let link = result.map_err(io::Error::other)?;
+        self.admit_instance(&mut stream, link, instance).await?;
+        self.attach_stream(link, peer, instance, stream, path).await
     }
 
     /// Records that a node of release 0.1.0 has dialed on `stream`, and tells it to upgrade.

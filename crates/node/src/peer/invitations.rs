@@ -133,7 +133,7 @@ impl Endpoint {
         {
             return true;
         }
-        match timeout(HANDSHAKE_TIMEOUT, self.send_offer(address, id)).await.unwrap_or_else(|error| Err(error.into())) {
+        match self.send_offer(address, id).await {
             Ok(has_acceptance) => acceptance.is_some() && !has_acceptance,
             Err(error) => {
                 tracing::debug!(address, "cannot offer an invitation, retrying: {error}");
@@ -224,22 +224,23 @@ impl Endpoint {
             }
             is_proof_sent = true;
             write_message(&mut stream, &AdmissionRequest::Acceptance { proof: invitation.get_proof() }).await?;
-            Ok((read_message(&mut stream).await?, peer, address.into()))
+            let result = timeout(HANDSHAKE_TIMEOUT, read_message(&mut stream)).await.map_err(io::Error::from)?;
+            Ok((result?, peer, address.into()))
         };
-        let result = timeout(HANDSHAKE_TIMEOUT, exchange).await;
-        result
-            .unwrap_or_else(|error| Err(io::Error::from(error).into()))
-            .map_err(|error| AcceptanceFailure { error, is_proof_sent })
+        exchange.await.map_err(|error| AcceptanceFailure { error, is_proof_sent })
     }
 
     /// Returns whether the firm at `address` had a waiting acceptance.
     async fn send_offer(&self, address: &str, id: &str) -> io::Result<bool> {
         let (mut stream, peer) = self.connect_address(address, None).await.map_err(io::Error::other)?;
-        write_message(&mut stream, &AdmissionRequest::Offer { id: id.into() }).await?;
-        match read_message(&mut stream).await? {
-            Some(proof) => self.answer_acceptance(&mut stream, peer, proof).await.map(|()| true),
-            None => Ok(false),
-        }
+        let exchange = async {
+            write_message(&mut stream, &AdmissionRequest::Offer { id: id.into() }).await?;
+            match read_message(&mut stream).await? {
+                Some(proof) => self.answer_acceptance(&mut stream, peer, proof).await.map(|()| true),
+                None => Ok(false),
+            }
+        };
+        timeout(HANDSHAKE_TIMEOUT, exchange).await?
     }
 
     /// As the inviter, redeems `proof` and sends the result.

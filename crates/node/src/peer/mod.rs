@@ -21,6 +21,7 @@ mod locator;
 mod quota;
 mod race;
 mod relay;
+mod slow_hosts;
 mod socket;
 #[cfg(test)]
 mod tests;

@@ -8,12 +8,11 @@ use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 
+use super::slow_hosts::connect_with_timeout;
 use crate::descriptors::{SocketKind, check_descriptor};
 
 /// The kernel lowers it to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 16_384;
-/// Shorter than the kernel's later SYN retransmissions, so that a healed network is noticed soon.
-pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A slow name server leaves most of the runtime's 512 blocking threads to the API.
 const MAX_LOOKUPS: usize = 128;
 /// Keepalives end a relay's session whose two ends have lost power. The heartbeats of a working connection precede them.
@@ -57,7 +56,8 @@ pub async fn resolve_address(host_and_port: &str) -> io::Result<Vec<SocketAddr>>
 
 /// Returns a configured connection to `address`.
 pub async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
-    let stream = tokio::time::timeout(CONNECT_TIMEOUT, create_socket(address)?.connect(address)).await??;
+    let stream =
+        connect_with_timeout(address, || async move { create_socket(address)?.connect(address).await }).await?;
     configure_stream(&stream)?;
     Ok(stream)
 }

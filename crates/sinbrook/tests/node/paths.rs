@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, prlimit};
 use serde_json::{Value, json};
 use sinbrook_node::transport::{ConnectionState, DisconnectionCause};
-use sinbrook_protocol::TrustlineId;
+use sinbrook_protocol::{Amount, TrustlineId};
 
 use crate::invitations::launch_without_listener;
 use crate::proxy::Proxy;
@@ -47,6 +47,27 @@ fn slow_link_delivers_frames_that_take_longer_than_the_timeout() {
     post_invoices(&follower, trustline, 120);
     assert_eq!(wait_for_agreement(&sequencer, &follower, trustline).len(), 2 + 120);
     assert_eq!(proxy.lock_state().connection_count, 1);
+}
+
+#[test]
+fn invitation_and_invoice_pass_a_link_with_a_round_trip_of_eight_seconds() {
+    let check_link = |listener_index| {
+        let mut nodes = create_pair();
+        nodes.rotate_left(listener_index);
+        let [mut listener, mut dialer] = nodes;
+        Proxy::launch_node(&mut listener).lock_state().latency = Duration::from_secs(4);
+        (dialer.config.listen_address, dialer.config.advertised_address) = (None, None);
+        dialer.config.save(&dialer.data_directory).unwrap();
+        dialer.start();
+        let invitation = listener.run_json(&["invite", "--granted-limit", "100", "--accepted-limit", "100"]);
+        dialer.run_json(&["accept", invitation["invitation"].as_str().unwrap(), "--yes"]);
+        let trustline = TrustlineId::from_keys(listener.public_key, dialer.public_key);
+        assert_eq!(dialer.post_invoice(trustline, "1", "10.00").unwrap(), "queued");
+        wait_with_timeout("the invoice is saved", HEARTBEAT_WAIT_TIMEOUT, || {
+            dialer.get_trustline(trustline).is_ok_and(|view| view.pending_count == 0 && view.balance == Amount(1_000))
+        });
+    };
+    std::thread::scope(|scope| (0..2).for_each(|index| drop(scope.spawn(move || check_link(index)))));
 }
 
 #[test]

@@ -1,10 +1,10 @@
 //! A TCP proxy in front of a node, which simulates faulty links.
 
-use std::io::{Read, Write};
+use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::support::TestNode;
 
@@ -19,6 +19,8 @@ pub struct ProxyState {
     pub max_bytes: Option<usize>,
     /// The rate of each direction of a connection.
     pub bytes_per_second: Option<u32>,
+    /// The time that each chunk of a new connection takes, in each direction.
+    pub latency: Duration,
     /// New connections are closed at once.
     pub is_refusing: bool,
     /// The number of chunks that were read, in both directions of all connections.
@@ -63,6 +65,7 @@ impl Proxy {
         self.lock_state().connection_count += 1;
         for sockets in [[inbound, outbound], [outbound, inbound]] {
             let (proxy, [source, sink]) = (self.clone(), sockets.map(|socket| socket.try_clone().unwrap()));
+            let source = delay_stream(source, self.lock_state().latency);
             thread::spawn(move || proxy.forward_bytes(index, source, sink));
         }
     }
@@ -78,7 +81,7 @@ impl Proxy {
         }
     }
 
-    fn forward_bytes(&self, index: usize, mut source: TcpStream, mut sink: TcpStream) {
+    fn forward_bytes(&self, index: usize, mut source: impl Read, mut sink: TcpStream) {
         let (mut buffer, mut total_bytes) = ([0; 256], 0);
         loop {
             let byte_count = source.read(&mut buffer).unwrap_or(0);
@@ -86,7 +89,7 @@ impl Proxy {
             let state = *self.lock_state();
             total_bytes += byte_count;
             if index < state.stalled_count || state.max_bytes.is_some_and(|max_bytes| total_bytes > max_bytes) {
-                return std::mem::forget([source, sink]);
+                return std::mem::forget((source, sink));
             }
             if let Some(rate) = state.bytes_per_second {
                 thread::sleep(Duration::from_secs(byte_count as u64) / rate);
@@ -96,4 +99,26 @@ impl Proxy {
             }
         }
     }
+}
+
+/// Returns a reader that has each byte of `source` after `latency`.
+fn delay_stream(mut source: TcpStream, latency: Duration) -> Box<dyn Read + Send> {
+    if latency.is_zero() {
+        return Box::new(source);
+    }
+    let ((sender, chunks), (reader, mut writer)) = (mpsc::channel(), io::pipe().unwrap());
+    thread::spawn(move || {
+        let mut buffer = [0; 4096];
+        while let Ok(byte_count @ 1..) = source.read(&mut buffer) {
+            sender.send((Instant::now() + latency, buffer[..byte_count].to_vec())).ok();
+        }
+        thread::sleep(latency);
+    });
+    thread::spawn(move || {
+        chunks.into_iter().try_for_each(|(time, chunk): (Instant, Vec<u8>)| {
+            thread::sleep(time.saturating_duration_since(Instant::now()));
+            writer.write_all(&chunk)
+        })
+    });
+    Box::new(reader)
 }
