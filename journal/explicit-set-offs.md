@@ -20,6 +20,11 @@ processes, because the sequencer appends its own outbox a round trip before the 
 [146](bugs/146.md) had rejected the follower's consent, because a hold can be answered `queued` while the consent is in flight. That is still so,
 and is now accepted: the set-off was due before the hold was submitted, and version 6 would have made it even earlier, with the invoice.
 
+A second reader found two cases in which that argument did not hold. A proposal could wait for up to two hours in the socket of a paused sequencer, and then
+set off what had matured after a hold was queued. It is now refused after 10 s; the delay of a link can rise by seconds for good, so the bound is no lower.
+Booking it at the time of its sending would have reopened closed days. And a hold that was submitted during a catch-up was sent after the set-off that was
+due, so an unsent hold now precedes it too. The checker had exempted every earlier proposal without a bound.
+
 The cost is one entry for each invoice that meets an opposite claim. 1,000 invoices in random directions, 10 ms apart on two real nodes, gave 1,516
 entries instead of 1,000, at the same latency (p50 3.4 against 3.6 ms, p99 18 ms; one run each). One-way trustlines get none. A burst shares an entry,
 since only one proposal is in flight.

@@ -1,9 +1,14 @@
 //! What the sequencer does beyond validation: it dates each entry, chooses its rules, and refuses the set-offs that
 //! would pass a hold.
 
+use std::time::Duration;
+
 use super::{Clocks, Replica};
 use crate::{DocumentKind, Effects, Entry, EntryRules, Operation, Origin, RULES_VERSION, Rejection, Side};
 
+/// A `SetOff` does what is due when it is appended. One that has waited longer, as in a pause of this node, could pass a
+/// hold that the follower has queued before its invoice was due. The follower proposes it again.
+const MAX_PROPOSAL_DELAY: Duration = Duration::from_secs(10);
 /// The rules of ledger version 6 under which an entry sets nothing off.
 const DEFERRING_RULES: EntryRules = EntryRules::Version4 { is_set_off_deferred: true };
 
@@ -34,7 +39,7 @@ impl Replica {
             matches!(&operation, Operation::Document(document) if document.get_kind() == DocumentKind::Invoice);
         let is_allowed = match &operation {
             Operation::Reserve(reserve) => self.allows_reserve(reserve, clocks),
-            Operation::SetOff { .. } => !self.is_clearing_paused(),
+            Operation::SetOff { .. } => self.allows_set_off() && clocks.queueing_delay <= MAX_PROPOSAL_DELAY,
             _ => true,
         };
         if !is_allowed {

@@ -1,15 +1,16 @@
-//! Keeps a slow clock from shortening the delay of set-offs.
+//! Keeps a clock that was wrong from maturing invoices early.
 //!
 //! The delay counts from an invoice's booking time, which follows the slower clock of the two ends. Once that clock is
 //! corrected, the log's rule would mature the invoice early. So the sequencer records how far such invoices were
 //! behind the later clock, and allows no set-off on the trustline while one of them is mature only by that error.
+//! It allows none either while due dates would be compared with a booking date that neither clock has reached.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::{Clocks, Replica};
-use crate::{Document, DocumentBody, Effects, Entry, LedgerEffect, Operation, Origin, Time};
+use crate::{Document, DocumentBody, Effects, Entry, LedgerEffect, Operation, Origin, Side, Time};
 
 /// Clocks that differ by up to this count as equal.
 const MAX_IGNORED_LAG: Duration = Duration::from_mins(15);
@@ -82,11 +83,14 @@ impl Replica {
 
     /// Starts or ends the pause of set-offs, and returns how long it still lasts.
     pub fn update_set_off_pause(&mut self, clocks: Clocks, effects: &mut dyn Effects) -> Option<Duration> {
-        if self.record.backdated_invoices.is_empty() || !self.is_synced() {
+        if self.side == Side::Follower || !self.is_synced() {
             return None;
         }
+        let state = self.get_latest_state();
+        let lead = state.booked_at.get_date().get_start() - clocks.later_time;
+        let mut pause = Some(lead).filter(|lead| !lead.is_zero() && state.get_set_off_terms().after_due_date);
         let (delay, booking_time) = (self.get_delay(), clocks.booking_time.max(self.get_latest_state().booked_at));
-        let (mut records, mut pause) = (self.record.backdated_invoices.clone(), None);
+        let mut records = self.record.backdated_invoices.clone();
         records.retain_mut(|record| {
             // While the lag lasts, booking times advance at the right rate.
             if (clocks.later_time - booking_time) + MAX_IGNORED_LAG >= record.lag {

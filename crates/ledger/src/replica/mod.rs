@@ -29,6 +29,7 @@ mod set_offs;
 mod statements;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use super::{Applied, Document, Entry, Head, Operation, Rejection, Side, SignedHead, TrustlineState};
 use crate::currency::get_minor_unit;
@@ -91,6 +92,8 @@ pub struct Clocks {
     pub booking_time: Time,
     /// The later of the two ends' wall clocks.
     pub later_time: Time,
+    /// How much longer than usual the peer's last frame has taken.
+    pub queueing_delay: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,7 +131,7 @@ pub struct Replica {
     pub has_conflict: bool,
     /// On this connection, the peer has said that it refuses this node's documents.
     pub is_blocked_by_peer: bool,
-    /// At the sequencer, one of the [`BackdatedInvoices`] is mature by its booking time, but not yet by the clocks.
+    /// At the sequencer, an invoice may be mature by the booking times, but not yet by the clocks.
     pub is_set_off_paused: bool,
     /// The node may have lost decisions of its owner, so it sets nothing off.
     is_restored: bool,

@@ -71,6 +71,11 @@ impl Outbox {
         keys.map(|&(_, position)| (position, &self.documents[&position]))
     }
 
+    /// Returns whether the document at `position` waits for its turn to be sent.
+    pub fn is_unsent(&self, position: u64) -> bool {
+        self.unsent.contains(&position)
+    }
+
     pub fn get(&self, position: u64) -> Option<&PendingDocument> {
         self.documents.get(&position)
     }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::follower::Proposal;
+use super::precedence::Restriction;
 use super::{Clocks, Replica};
 use crate::{Effects, Operation, Side, Time};
 
@@ -52,10 +53,16 @@ impl Replica {
         !is_maturing && self.set_off_retry.is_none() && !self.is_set_off_paused
     }
 
+    /// Returns whether a `SetOff` would pass no hold of this end, not even one that is about to be sent.
+    pub(super) fn allows_set_off(&self) -> bool {
+        let mut holds = self.outbox.list_restrictions(Restriction::Hold, 0);
+        !self.is_clearing_paused() && !holds.any(|(position, _)| self.outbox.is_unsent(position))
+    }
+
     fn may_propose_set_off(&self) -> bool {
         self.can_propose()
             && !self.precedence.received.refuses_set_off
-            && !self.is_clearing_paused()
+            && self.allows_set_off()
             && !self.proposals.values().any(|proposal| matches!(proposal, Proposal::SetOff))
     }
 

@@ -1,10 +1,15 @@
 //! Checks that no set-off passes a hold from the time at which it is answered as queued.
 
+use std::time::Duration;
+
 use sinbrook_protocol::Time;
 use sinbrook_protocol::ledger::{DocumentKey, Entry, Operation, Origin, Outcome};
 
 use super::log::Replay;
 use super::{LogEnd, Promise, Violation};
+
+/// How long after its proposal a `SetOff` may be appended.
+const MAX_TRANSIT_TIME: Duration = Duration::from_secs(12);
 
 /// A hold that a client submitted, and that was answered as queued.
 #[derive(Clone, Debug)]
@@ -39,11 +44,17 @@ pub fn check_queued_holds(end: LogEnd<'_>, entries: &[Entry], holds: &[QueuedHol
             _ => has_set_off,
         };
         let nonce = if let Origin::Follower { nonce, .. } = entry.origin { nonce } else { 0 };
+        // A reservation's amount is fixed by its proposal, but a `SetOff` does all that is due when it is appended.
+        let is_concurrent = |hold: &QueuedHold| {
+            hold.earlier_nonces.contains(&nonce)
+                && (matches!(entry.operation, Operation::Reserve(_))
+                    || entry.booked_at - hold.effective_at <= MAX_TRANSIT_TIME)
+        };
         let passed_holds = unsaved_holds.iter().filter(|hold| {
             hold.effective_at < entry.booked_at
                 && hold.refused_at.is_none_or(|time| entry.booked_at < time)
                 && has_set_off
-                && !hold.earlier_nonces.contains(&nonce)
+                && !is_concurrent(hold)
         });
         violations.extend(passed_holds.map(|hold| {
             let (firm, peer, number) = (end.firm, end.peer, &hold.key.number);

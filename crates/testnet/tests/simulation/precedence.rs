@@ -1,9 +1,11 @@
 //! No set-off passes a queued hold, and no document of the peer passes a queued change of terms.
 
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason, Setting, Side};
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason, Operation, Origin, Setting, Side};
+use sinbrook_protocol::wire::{Frame, LedgerMessage, Message};
 use sinbrook_testnet::simulator::{CrashKind, FaultKind, Options, Simulation, build_invoice};
 
 use crate::holds::stop_corrections;
@@ -67,8 +69,7 @@ fn maturity_passes_no_queued_hold_credit_or_stop_of_set_offs() {
     ];
     for (side, body) in Side::ALL.into_iter().flat_map(|side| bodies.clone().map(|body| (side, body))) {
         let (mut simulation, creditor, debtor) = build_pair(side);
-        let delay = Document { number: "delay".into(), body: DocumentBody::Amend(vec![Setting::DelayHours(1)]) };
-        assert_eq!(simulation.post_document(creditor, debtor, delay), SAVED);
+        assert_eq!(simulation.post_document(creditor, debtor, build_delay()), SAVED);
         assert_eq!(simulation.post_document(creditor, debtor, build_invoice("A", DEBT)), SAVED);
         assert_eq!(simulation.post_document(debtor, creditor, build_invoice("X", DEBT)), SAVED);
         simulation.start_fault(FaultKind::Crash(debtor, CrashKind::Kill), 2 * HOUR);
@@ -191,6 +192,46 @@ fn hold_that_is_queued_behind_a_delayed_proposal_precedes_its_set_off() {
     }
 }
 
+fn build_delay() -> Document {
+    Document { number: "delay".into(), body: DocumentBody::Amend(vec![Setting::DelayHours(1)]) }
+}
+
+#[test]
+fn delayed_proposal_sets_nothing_off_that_has_matured_after_a_hold_was_queued() {
+    let (mut simulation, debtor, creditor) = build_pair(Side::Follower);
+    assert_eq!(simulation.post_document(creditor, debtor, build_delay()), SAVED);
+    assert_eq!(simulation.post_document(debtor, creditor, build_invoice("X", DEBT)), SAVED);
+    simulation.run_for(30 * MINUTE);
+    assert_eq!(simulation.post_document(creditor, debtor, build_invoice("A", DEBT)), SAVED);
+    // The follower proposes the maturity of "X" after 30 minutes, and that of "A" is due after 60.
+    simulation.start_fault(FaultKind::Pause(creditor), 90 * MINUTE);
+    simulation.run_for(45 * MINUTE);
+    queue_hold(&mut simulation, [creditor, debtor], HoldReason::Payment, "A", DEBT);
+    simulation.assert_promises(&[]);
+    assert_eq!(get_state(&simulation, [creditor, debtor]), (DEBT, false));
+}
+
+#[test]
+fn hold_that_is_submitted_during_the_catch_up_precedes_the_set_off_that_is_due() {
+    for side in Side::ALL {
+        let (mut simulation, debtor, creditor) = build_pair(side);
+        assert_eq!(simulation.post_document(creditor, debtor, build_delay()), SAVED);
+        assert_eq!(simulation.post_document(debtor, creditor, build_invoice("X", DEBT)), SAVED);
+        assert_eq!(simulation.post_document(creditor, debtor, build_invoice("A", DEBT)), SAVED);
+        simulation.start_fault(FaultKind::Crash(creditor, CrashKind::Kill), 2 * HOUR);
+        simulation.run_for(SECOND);
+        let is_connected = |simulation: &Simulation| simulation.get_view(debtor, creditor).is_connected;
+        assert!(simulation.run_until_condition(3 * HOUR, is_connected));
+        let body = DocumentBody::Hold { amount: DEBT, reason: HoldReason::Payment, invoices: vec!["A".into()] };
+        assert_eq!(
+            simulation.post_document(debtor, creditor, Document { number: "H".into(), body }),
+            SAVED,
+            "{side:?}"
+        );
+        simulation.assert_promises(&[]);
+    }
+}
+
 #[test]
 fn set_offs_continue_after_the_delay_of_a_connection_has_risen() {
     for side in Side::ALL {
@@ -221,14 +262,27 @@ fn build_receivable_hold() -> Document {
 }
 
 /// Posts a hold on the invoice "A" of [`build_slow_pair`]. Returns whether it is answered as queued, and a later entry then
-/// sets that invoice off.
+/// sets that invoice off. Only a proposal that has left before the hold's submission is concurrent with it.
 fn is_queued_hold_passed(simulation: &mut Simulation, [follower, sequencer]: [u32; 2]) -> bool {
-    // A set-off that the follower has proposed by now is concurrent with the hold.
-    let is_concurrent = simulation.get_view(follower, sequencer).record.state.get_debt(Side::Follower) == Amount::ZERO;
+    let later_nonces = Arc::new(Mutex::new(Vec::new()));
+    let recorded_nonces = Arc::clone(&later_nonces);
+    let record_nonces = move |_, _, _, frame: &mut Frame| {
+        for message in &frame.messages {
+            if let Message::Ledger(LedgerMessage::Propose { nonce, .. }) = message {
+                recorded_nonces.lock().unwrap().push(*nonce);
+            }
+        }
+    };
+    simulation.set_interceptor(follower, Some(Box::new(record_nonces)));
     let reply = simulation.post_document(follower, sequencer, build_receivable_hold());
     simulation.run_for(MINUTE);
     simulation.set_extra_delay([follower, sequencer], Duration::ZERO);
     simulation.assert_promises(&[]);
+    let link = simulation.get_link(follower, sequencer).unwrap();
+    let is_concurrent = simulation.get_disk(follower).read_entries(link, 1).any(|stored| {
+        matches!((stored.entry.origin, stored.entry.operation), (Origin::Follower { nonce, .. }, Operation::SetOff { .. })
+            if !later_nonces.lock().unwrap().contains(&nonce))
+    });
     reply == QUEUED && !is_concurrent && get_state(simulation, [follower, sequencer]).0 != DEBT
 }
 
@@ -262,8 +316,7 @@ fn set_offs_and_maturity_continue_on_a_link_whose_round_trip_is_always_over_two_
             |simulation: &Simulation| simulation.get_view(follower, sequencer).record.state.may_have_mutual_claims();
         simulation.run_for(MINUTE);
         assert!(!has_mutual_claims(&simulation), "bug 146: no set-off with a delay of {seconds} s");
-        let delay = Document { number: "delay".into(), body: DocumentBody::Amend(vec![Setting::DelayHours(1)]) };
-        simulation.post_document(follower, sequencer, delay);
+        simulation.post_document(follower, sequencer, build_delay());
         simulation.post_document(follower, sequencer, build_invoice("B", DEBT));
         simulation.post_document(sequencer, follower, build_invoice("Y", DEBT));
         simulation.run_for(MINUTE);

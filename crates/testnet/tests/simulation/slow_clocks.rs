@@ -102,6 +102,25 @@ fn invoices_mature_after_two_clocks_that_were_ahead_are_corrected() {
 }
 
 #[test]
+fn invoice_waits_for_its_due_date_after_two_clocks_that_were_ahead_are_corrected() {
+    let (mut simulation, firm, peer) = build_pair(Side::Follower);
+    let pair = [firm, peer];
+    pair.into_iter().for_each(|firm| step_clock(&mut simulation, firm, 240));
+    let terms = Document { number: "due".into(), body: DocumentBody::Amend(vec![Setting::AfterDueDate(true)]) };
+    assert_eq!(simulation.post_document(firm, peer, terms), SAVED);
+    pair.into_iter().for_each(|firm| step_clock(&mut simulation, firm, -240));
+    let due_date = Some(simulation.get_time().get_date().add_days(5));
+    for [creditor, debtor] in [pair, [peer, firm]] {
+        let body = DocumentBody::Invoice { amount: DEBT, issue_date: None, due_date };
+        assert_eq!(simulation.post_document(creditor, debtor, Document { number: "A".into(), body }), SAVED);
+    }
+    simulation.run_for(4 * DAY);
+    assert!(has_open_claims(&simulation, pair), "the invoices are set off before their due date");
+    simulation.run_for(7 * DAY);
+    assert!(!has_open_claims(&simulation, pair));
+}
+
+#[test]
 fn delay_lasts_its_hours_although_the_sequencer_loses_its_disk() {
     let (mut simulation, pair) = build_delayed_pair(Side::Follower, -72);
     let backup = simulation.take_backup(pair[1]);

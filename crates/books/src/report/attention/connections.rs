@@ -82,14 +82,15 @@ impl Collector<'_> {
                 "joins two nodes whose clocks differ by {} hours. Its new entries get the date of the slower one",
                 status.clock_difference.as_secs() / 3600
             ),
+            _ if booked_at - now > MAX_CLOCK_ERROR => format!(
+                "has the future booking date {}. Until then, its daily approval limit is not renewed, no invoice matures, and \
+                 no cut-off comes",
+                to_timestamp(booked_at).strftime("%F")
+            ),
             _ if status.is_set_off_paused => {
                 "has invoices that were booked by a slow clock. Its set-offs wait until their delay has really passed"
                     .into()
             }
-            _ if booked_at - now > MAX_CLOCK_ERROR => format!(
-                "has the future booking date {}. Until then, its daily approval limit is not renewed, and no invoice matures",
-                to_timestamp(booked_at).strftime("%F")
-            ),
             _ => return,
         };
         let message =
