@@ -127,6 +127,9 @@ pub struct ImportItem {
     /// By its type or its prepaid amount, an earlier invoice may have a part of its total.
     #[serde(skip)]
     pub(super) may_overlap: bool,
+    /// It is an invoice whose `amount` is the customer's credit.
+    #[serde(skip)]
+    pub(super) is_overpaid: bool,
     #[serde(skip)]
     pub(super) status: ItemStatus,
 }

@@ -23,6 +23,7 @@ use crate::table::{Column, Row, TableError, is_blank, to_nfc};
 const ODOO_PREFIXES: [&str; 2] = ["inv", "rinv"];
 /// The highest rate of tax that may separate a line's price from its amount.
 const MAX_TAX_PERCENT: i128 = 30;
+const OVERPAID_CAUSE: &str = "it is overpaid by";
 
 /// What one row turns out to be.
 pub(super) enum RowContent {
@@ -166,6 +167,10 @@ impl<'a> RowReader<'a> {
             return Ok(RowContent::Document(item));
         }
         let ambiguity = self.find_ambiguity(row, &item, &amounts, status, &cause);
+        // In a file whose open amounts have the opposite sign, an unpaid invoice has its whole total.
+        item.is_overpaid = item.kind == ItemKind::Invoice
+            && ambiguity.as_ref().is_some_and(|cause| cause.starts_with(OVERPAID_CAUSE))
+            && Some(-item.amount) < item.total;
         let is_credit = item.kind == ItemKind::CreditNote || item.amount < Amount::ZERO;
         item.exclusion = (status == RowStatus::Excluded)
             .then(|| ItemExclusion::new(Exclusion::Other, cause.clone()))
@@ -269,6 +274,7 @@ impl<'a> RowReader<'a> {
             open_amount.is_ok_and(|amount| amount == Some(Amount::ZERO))
                 && self.amounts.read_total(&self.cells, row).ok().flatten().is_some_and(|total| total < Amount::ZERO)
         };
+        let is_open_item = self.amounts.has_open_amount() && self.cells.find_text(row, Field::IssueDate).is_some();
         // Odoo's `Amount Due` is positive for every type, but its default numbering shows the type.
         match (self.layout, VOCABULARY.find_type(prefix)) {
             (Layout::Odoo, Some(row_type)) if ODOO_PREFIXES.contains(&fold_word(prefix).as_str()) => Ok(row_type),
@@ -276,6 +282,8 @@ impl<'a> RowReader<'a> {
                 "{number:?} may be an invoice, a credit note or a bill; export the column \"Type\", \
                  or set --columns kind= if all such rows are invoices"
             )),
+            // Money on account has no number, or a reference such as `BACS` that other rows share.
+            _ if is_open_item && is_negative() && !number.contains(char::is_numeric) => Ok(RowType::Payment),
             _ => Ok(RowType::Invoice),
         }
     }
@@ -366,7 +374,7 @@ impl<'a> RowReader<'a> {
             (Some(open), Some(total))
                 if open < Amount::ZERO && total > Amount::ZERO && item.kind == ItemKind::Invoice =>
             {
-                Some(format!("it is overpaid by {}", -open))
+                Some(format!("{OVERPAID_CAUSE} {}", -open))
             }
             (Some(open), _)
                 if amounts.unpaid.is_some_and(|unpaid| open.abs() > unpaid.abs()) && amounts.open != amounts.total =>

@@ -56,7 +56,7 @@ impl Planner<'_> {
                 (Err(error), _) if error.code == "ambiguous_counterparty" => {
                     return Err(create_row_error(item, &error.message));
                 }
-                (Ok(_), ItemStatus::Unclear(cause)) => return Err(create_row_error(item, cause)),
+                (Ok(_), ItemStatus::Unclear(cause)) if !item.is_overpaid => return Err(create_row_error(item, cause)),
                 _ => {}
             }
         }
@@ -223,7 +223,7 @@ impl AccountRows<'_> {
     ) -> Result<RowResult, ImportError> {
         let item = row.item;
         let closing_reason = if let ItemStatus::Closed(_, reason) = &item.status { Some(reason) } else { None };
-        if row.result_index.is_none() || item.kind == ItemKind::CreditNote {
+        if row.result_index.is_none() || item.kind == ItemKind::CreditNote || item.is_overpaid {
             let is_new = row.result_index.is_none()
                 || items.credit_notes.insert((item.number.clone(), item.issue_date, item.amount));
             items.credits.extend(is_new.then_some(item.amount));
