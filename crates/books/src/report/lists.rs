@@ -116,7 +116,8 @@ pub struct ListedInvoice {
     /// The part of the remainder that provisional set-offs would pay if they became final now. Do not pay it by transfer.
     #[schema(value_type = String)]
     provisional: Amount,
-    /// The further parts of the remainder that no set-off may pay, apart from set-off terms.
+    /// The further parts of the remainder that no set-off may pay, apart from set-off terms. A late invoice that a credit
+    /// note has closed stays `excluded`, because that amount of the other invoices waits for its release.
     causes: Vec<DebtPart>,
     status: InvoiceStatus,
 }

@@ -193,8 +193,10 @@ impl OpenItems {
         // A credit that names no invoice may as well pay one that is owed but not clearable.
         let causes = [Cause::PendingCredit, Cause::OutsideWindow, Cause::Immature];
         let owed = clearable.0 + causes.iter().map(|&cause| self.sum_cause(creditor, cause).0).sum::<i128>();
+        // Typed credit is left only without such an invoice, and is a claim of the debtor.
+        let retained_credit = if account.source == Source::Typed { Total::default() } else { self.credit[creditor] };
         let credits =
-            [self.credit[creditor], self.sum_doubtful_credit(creditor), account.pending, self.excess_holds[creditor]];
+            [retained_credit, self.sum_doubtful_credit(creditor), account.pending, self.excess_holds[creditor]];
         Total((owed - credits.iter().map(|credit| credit.0).sum::<i128>()).min(clearable.0).max(0)).get_amount()
     }
 

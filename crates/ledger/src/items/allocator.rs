@@ -105,9 +105,11 @@ impl Allocator<'_> {
     pub fn change_terms(&mut self, terms: SetOffTerms) {
         let mut items = Vec::new();
         for creditor in Side::ALL {
-            while let Some(item) = self.load_unheld_item(creditor) {
-                self.remove_item(&item);
-                items.push(Item { is_immature: item.id.get_maturity(terms) > self.booked_at, ..item });
+            for queue in [Queue::Free(creditor), Queue::Waiting(creditor), Queue::Immature(creditor)] {
+                while let Some(item) = self.load_item(queue, 0) {
+                    self.remove_item(&item);
+                    items.push(Item { is_immature: item.id.get_maturity(terms) > self.booked_at, ..item });
+                }
             }
         }
         self.terms = terms;
@@ -169,8 +171,15 @@ impl Allocator<'_> {
     }
 
     /// Returns the claim of `creditor` that a credit pays next: the oldest due, or else the first to mature.
-    pub(super) fn load_unheld_item(&mut self, creditor: Side) -> Option<Item> {
-        let first_items = [Queue::Free(creditor), Queue::Waiting(creditor)].map(|queue| self.load_item(queue, 0));
+    ///
+    /// From version 7 on that is no credit of the other account: only a set-off may join the two accounts, because a
+    /// statement subtracts nothing else. No invoice then precedes `paid_id`, which the same credit has paid last.
+    pub(super) fn load_unheld_item(&mut self, creditor: Side, paid_id: Option<ItemId>) -> Option<Item> {
+        let mut first_items = [Queue::Free(creditor), Queue::Waiting(creditor)].map(|queue| self.load_item(queue, 0));
+        if self.rules == EntryRules::Version7 && first_items[0].as_ref().is_some_and(|item| item.id.is_credit()) {
+            let from = paid_id.map_or(Position { rank: i32::MIN + 1, sequence: 0 }, ItemId::get_due_position);
+            first_items[0] = self.read_rows(Queue::Free(creditor), from, 1).pop().and_then(|(_, row)| row.into_item());
+        }
         let oldest = first_items.into_iter().flatten().min_by_key(|item| item.id.get_due_position());
         oldest.or_else(|| self.load_item(Queue::Immature(creditor), 0))
     }

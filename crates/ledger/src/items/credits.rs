@@ -100,7 +100,7 @@ impl Allocator<'_> {
             Source::Books => return None,
         };
         let credit = self.load_item(queue, 0).filter(|item| item.id.is_credit())?;
-        self.load_unheld_item(side.get_opposite()).map(|_| credit)
+        self.load_unheld_item(side.get_opposite(), None).map(|_| credit)
     }
 
     pub(super) fn has_opposite_items(&self) -> bool {
@@ -199,9 +199,11 @@ impl Allocator<'_> {
     }
 
     fn pay_unheld_items(&mut self, credit: &mut Item) {
+        let mut paid_id = None;
         while credit.remainder > Amount::ZERO
-            && let Some(item) = self.load_unheld_item(credit.creditor.get_opposite())
+            && let Some(item) = self.load_unheld_item(credit.creditor.get_opposite(), paid_id)
         {
+            paid_id = Some(item.id);
             let free_amount = item.get_free_amount();
             self.pay_item(credit, item, free_amount);
         }

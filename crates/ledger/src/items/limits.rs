@@ -154,7 +154,7 @@ impl Item {
     }
 
     /// Returns the credit on an unconfirmed invoice. Other money may have paid that, so it may belong to another one.
-    pub(super) fn get_unconfirmed_credit(&self) -> Amount {
+    pub fn get_unconfirmed_credit(&self) -> Amount {
         let limits = self.get_limits();
         let is_late = limits.exclusion == Some(Exclusion::Late);
         if limits.is_unconfirmed || is_late { (self.ceiling - self.remainder).max(Amount::ZERO) } else { Amount::ZERO }

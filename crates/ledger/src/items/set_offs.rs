@@ -47,6 +47,14 @@ impl OpenItems {
         }
         sums
     }
+
+    /// Returns by how much the set-offs after the entry `sequence` have changed the credit on the account of `creditor`.
+    pub fn sum_credit_set_offs(&self, creditor: Side, sequence: u64, read_stored: RowReader<'_>) -> Amount {
+        let from = Position::from_sequence((sequence + 1) << ROW_INDEX_BITS);
+        let rows = self.changes.read_rows(Queue::SetOffs(creditor), from, usize::MAX, read_stored).into_iter();
+        let parts = rows.flat_map(|(_, row)| if let Row::SetOffs(parts) = row { parts } else { Vec::new() });
+        parts.filter(|part| part.invoice.is_none()).map(|part| part.amount).sum()
+    }
 }
 
 impl Allocator<'_> {

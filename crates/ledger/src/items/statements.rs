@@ -35,8 +35,8 @@ impl NetStatement {
 }
 
 impl Allocator<'_> {
-    /// Applies the stored statement of `creditor`. Returns the change of the debt.
-    pub fn apply_receivables(&mut self, creditor: Side, header: StatementHeader) -> Total {
+    /// Applies the stored statement of `creditor`. Returns the change of the debt, and the decrease of the credit.
+    pub fn apply_receivables(&mut self, creditor: Side, header: StatementHeader) -> (Total, Amount) {
         let (day, old_debt) = (header.posted_through, self.sum_account(creditor));
         self.change_source(creditor, Source::Books);
         self.items.get_account_mut(creditor).statements[creditor] = Some(header);
@@ -63,13 +63,27 @@ impl Allocator<'_> {
                 }
             });
         });
+        let withdrawn_credit = (self.items.credit[creditor].get_amount() - statement.credit).max(Amount::ZERO);
         self.replace_credit(creditor, statement.credit);
         if !statement.excesses.is_empty() {
             self.mark_paid_twice(creditor, (header.set_offs_through, usize::MAX), |invoice, amount| {
                 statement.excesses.get_mut(&invoice).map_or(Amount::ZERO, |excess| take_amount(excess, amount))
             });
         }
-        Total(self.sum_account(creditor).0 - old_debt.0)
+        (Total(self.sum_account(creditor).0 - old_debt.0), withdrawn_credit)
+    }
+
+    /// Makes up to `amount` of the invoices of `creditor` wait for the debtor's approval, as an increase does.
+    pub fn revoke_approvals(&mut self, creditor: Side, mut amount: Amount) {
+        self.update_invoices(creditor, |invoice| {
+            let accepted =
+                invoice.get_limits().approved.unwrap_or(Amount::MAX).min(invoice.remainder).min(invoice.ceiling);
+            let unheld = if invoice.is_unapproved { Amount::ZERO } else { accepted - invoice.sum_shares(|_| true) };
+            let revoked = take_amount(&mut amount, unheld);
+            if revoked > Amount::ZERO {
+                invoice.change_limits(|limits| limits.approved = Some(accepted - revoked));
+            }
+        });
     }
 
     /// Applies the stored statement of the debtor of `creditor`.

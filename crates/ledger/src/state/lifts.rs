@@ -69,7 +69,7 @@ pub(super) struct ReservedSums {
     pub restored: Amount,
     /// By how much the locked ones and the unlocked restores raise its debt. Documents leave that much of its limit.
     pub exposure: Amount,
-    unlocked: Amount,
+    pub unlocked: Amount,
     count: usize,
 }
 

@@ -92,8 +92,11 @@ impl TrustlineState {
             .or(account.and_then(|account| account.find_blocking_cause(now.get_date())));
         let excess_holds = account.map(|_| items.excess_holds[creditor].get_amount()).unwrap_or_default();
         let pending_amount = account.map(|account| account.pending.get_amount()).unwrap_or_default();
+        // An unlocked reservation takes only from the limit, which its late commit must fit.
+        let reserved = self.sum_reservations(creditor);
+        let unlocked_excess = (reserved.unlocked - self.get_limit(creditor)).max(Amount::ZERO);
         let candidates = [
-            (Cause::Reserved, self.sum_reservations(creditor).locked),
+            (Cause::Reserved, reserved.locked + unlocked_excess),
             (Cause::OverLimit, self.get_over_limit_amount(creditor)),
             (Cause::Held, self.get_held_amount(debtor) + excess_holds),
             sum_items(Cause::Excluded),

@@ -8,7 +8,7 @@ use crate::items::StatementProgress;
 use crate::statement::{MAX_PART_ROWS, compute_digest};
 use crate::{
     Amount, Document, DocumentBody, History, ItemList, MAX_STATEMENT_ROWS, OmittedRows, Position, Queue, Row, Side,
-    StatedRow, Statement, StatementRow,
+    StatedRow, Statement, StatementHeader, StatementRow,
 };
 
 impl TrustlineState {
@@ -86,8 +86,15 @@ impl DocumentRules<'_> {
             _ if !part.is_last_part() => {}
             ItemList::Payables => allocator.apply_payables(creditor, header),
             ItemList::Receivables => {
-                let change = allocator.apply_receivables(creditor, header);
-                self.state.add_debt_within_limit(creditor.get_opposite(), change);
+                let (debtor, today) = (creditor.get_opposite(), allocator.booked_at.get_date());
+                let (change, withdrawn_credit) = allocator.apply_receivables(creditor, header);
+                self.state.add_debt_within_limit(debtor, change);
+                // Less credit raises the debt as a new invoice does, also if it has paid an invoice that no export listed.
+                let party = &mut self.state.parties[debtor];
+                let is_limited = withdrawn_credit > Amount::ZERO && party.terms.daily_approval_limit.is_some();
+                if is_limited && party.approve_or_hold(withdrawn_credit, today) {
+                    self.get_allocator().revoke_approvals(creditor, withdrawn_credit);
+                }
             }
         }
         Ok(())
@@ -131,10 +138,21 @@ impl DocumentRules<'_> {
                 "set_offs_through exceeds the number of entries"
             } else if (progress.header, progress.part_count, progress.next_index) != (header, part_count, part_index) {
                 "the previous part of the statement is missing"
+            } else if part_index == 0 && self.lacks_used_credit(&header) {
+                "set-offs that it lacks have used more credit than it shows; book them, and export again"
             } else {
                 return Ok(progress);
             };
         Err(Rejection::Invalid(problem.into()))
+    }
+
+    /// Returns whether the creditor's statement has less credit than its later set-offs have used, which only those of the
+    /// source `typed` do. No item could take the difference.
+    fn lacks_used_credit(&self, header: &StatementHeader) -> bool {
+        let read_stored = |queue, from, limit| self.history.read_rows(queue, from, limit);
+        header.list == ItemList::Receivables
+            && header.credit + self.state.items.sum_credit_set_offs(self.issuer, header.set_offs_through, &read_stored)
+                < Amount::ZERO
     }
 }
 

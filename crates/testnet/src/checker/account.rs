@@ -115,7 +115,7 @@ impl Account {
     pub fn start_entry(&mut self, booked_at: Time, rules: EntryRules) {
         (self.sequence, self.booked_at, self.rules, self.has_set_off) =
             (self.sequence + 1, booked_at, Some(rules), false);
-        self.items.0.iter_mut().for_each(|items| items.start_entry(booked_at, rules != EntryRules::Version3));
+        self.items.0.iter_mut().for_each(|items| items.start_entry(booked_at, rules));
     }
 
     /// Returns whether the entry has made a bilateral set-off. Before version 7, one follows every entry.
@@ -161,7 +161,7 @@ impl Account {
     }
 
     fn pay_invoices(&mut self, debtor: Side, amount: i128) {
-        let rest = self.items[debtor.get_opposite()].pay_unheld_items(amount);
+        let rest = self.items[debtor.get_opposite()].apply_set_off(amount);
         self.items[debtor].add_credit(self.sequence, rest);
     }
 

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
-use sinbrook_protocol::ledger::{HoldReason, SetOffTerms, Side, Sides};
+use sinbrook_protocol::ledger::{EntryRules, HoldReason, SetOffTerms, Side, Sides};
 use sinbrook_protocol::{Date, Time};
 
 /// The due date, which a credit lacks, and the position in the log.
@@ -37,6 +37,8 @@ pub(super) struct OpenItems {
     terms: SetOffTerms,
     now: Time,
     is_version_4: bool,
+    /// A credit pays the other account's credit only up to version 6.
+    is_version_7: bool,
 }
 
 impl Share {
@@ -65,8 +67,9 @@ impl OpenItems {
         self.open.keys().map(|&key| self.get_mature_amount(key)).sum()
     }
 
-    pub fn start_entry(&mut self, now: Time, is_version_4: bool) {
-        (self.now, self.is_version_4) = (now, is_version_4);
+    pub fn start_entry(&mut self, now: Time, rules: EntryRules) {
+        (self.now, self.is_version_4, self.is_version_7) =
+            (now, rules != EntryRules::Version3, rules == EntryRules::Version7);
     }
 
     /// Decides again which invoices are immature.
@@ -194,15 +197,30 @@ impl OpenItems {
         rest
     }
 
+    /// Applies a final set-off, which takes the credits first. Returns the part of `rest` that pays nothing.
+    pub fn apply_set_off(&mut self, mut rest: i128) -> i128 {
+        while let Some(&key) = self.open.keys().next().filter(|key| key.0.is_none() && rest > 0) {
+            self.pay_item(key, i128::MAX, &mut rest);
+        }
+        self.pay_unheld_items(rest)
+    }
+
     /// Pays the oldest due items, and then the immature ones. Returns the part of `rest` that pays nothing.
-    pub fn pay_unheld_items(&mut self, mut rest: i128) -> i128 {
-        while let Some(key) = self.find_mature_key(u64::MAX).filter(|_| rest > 0) {
+    fn pay_unheld_items(&mut self, mut rest: i128) -> i128 {
+        while rest > 0
+            && let Some(key) =
+                self.open.keys().copied().find(|&key| self.is_payable(key) && self.get_mature_amount(key) > 0)
+        {
             self.pay_item(key, self.get_free_amount(key), &mut rest);
         }
         if rest > 0 {
             self.sort_keys().into_iter().for_each(|key| self.pay_item(key, self.get_free_amount(key), &mut rest));
         }
         rest
+    }
+
+    fn is_payable(&self, key: ItemKey) -> bool {
+        key.0.is_some() || !self.is_version_7
     }
 
     fn find_keys(&self, numbers: &[String]) -> Vec<ItemKey> {
@@ -212,7 +230,7 @@ impl OpenItems {
 
     /// Returns the mature items by due date, the immature ones by maturity, and the fully held ones by due date.
     fn sort_keys(&self) -> Vec<ItemKey> {
-        let mut keys: Vec<_> = self.open.keys().copied().collect();
+        let mut keys: Vec<_> = self.open.keys().copied().filter(|&key| self.is_payable(key)).collect();
         keys.sort_by_key(|&key| match &self.open[&key] {
             _ if self.get_free_amount(key) == 0 => (2, None, 0),
             item if item.is_immature => (1, get_maturity(self.terms, key, item), key.1),

@@ -352,6 +352,12 @@ impl Recorder<'_> {
 }
 
 /// Returns the causes of `item` that the list of invoices shows. It has the held amount apart, and no event tells maturity.
+/// A closed invoice stays excluded by what it keeps out of set-offs until its release.
 fn list_causes(item: &ledger::Item) -> Vec<(Cause, Amount)> {
+    let withheld_amount =
+        item.get_limits().exclusion.filter(|_| item.remainder == Amount::ZERO).map(|_| item.get_unconfirmed_credit());
+    if let Some(amount) = withheld_amount.filter(|amount| *amount > Amount::ZERO) {
+        return vec![(Cause::Excluded, amount)];
+    }
     item.list_causes().filter(|(cause, _)| !matches!(cause, Cause::Held | Cause::Immature)).collect()
 }

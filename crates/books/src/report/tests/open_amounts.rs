@@ -19,20 +19,19 @@ use crate::report::statement::Format;
 use crate::report::{LinkStatus, Period};
 
 /// Appends the statement of `creditor` through today, which has the set-offs through entry `set_offs_through`.
-fn state_open_amounts(
+fn submit_statement(
     network: &mut Network,
     creditor: usize,
     rows: &[(&str, i64)],
     credit: i64,
     set_offs_through: u64,
-) {
+) -> Result<(), Rejection> {
     let (list, posted_through, credit) = (ItemList::Receivables, network.now.get_date(), Amount(credit * 100));
     let header = StatementHeader { list, posted_through, set_offs_through, credit, next_payment_run: None };
     let rows = rows.iter().map(|&(number, units)| StatementRow { invoice: number.into(), open: Amount(units * 100) });
     let id = network.get_state(1).head.entry_count.to_string();
-    for document in Statement::build_documents(&id, header, rows.collect()).unwrap() {
-        network.append_entry(creditor, 1 - creditor, Operation::Document(document)).unwrap();
-    }
+    let mut documents = Statement::build_documents(&id, header, rows.collect())?.into_iter();
+    documents.try_for_each(|document| network.append_entry(creditor, 1 - creditor, Operation::Document(document)))
 }
 
 fn build_pending_credit(units: i64, day: Date, invoice: &str) -> DocumentBody {
@@ -50,13 +49,29 @@ fn describe_alerts(network: &Network) -> Vec<String> {
 }
 
 #[test]
+fn late_invoice_that_a_credit_note_has_closed_is_listed_as_excluded_until_its_release() {
+    let mut network = create_network();
+    let posted_through = Some(network.now.get_date());
+    submit_document(&mut network, 0, DocumentBody::Source { source: Source::Bank, posted_through }).unwrap();
+    network.issue_document(0, 1, "LATE", build_invoice(30, 20));
+    let exclusion = DocumentBody::Exclude { invoice: "LATE".into(), exclusion: None };
+    for (body, is_listed) in [(build_credit_note(30, Some("LATE")), true), (exclusion, false)] {
+        submit_document(&mut network, 0, body).unwrap();
+        let (snapshot, filter) = (network.read_books(0).1, Default::default());
+        let invoices =
+            read_all(&["causes"], |cursor| list_invoices(&snapshot, &filter, &Default::default(), cursor, 9));
+        assert_eq!(invoices[0].contains(r#""amount":"30.00","cause":"excluded""#), is_listed, "{invoices:?}");
+    }
+}
+
+#[test]
 fn adjustments_and_pending_credits_are_in_lists_histories_statements_and_the_journal() {
     let mut network = create_network();
-    state_open_amounts(&mut network, 0, &[("S1", 60), ("S2", 15)], 0, 0);
+    submit_statement(&mut network, 0, &[("S1", 60), ("S2", 15)], 0, 0).unwrap();
     network.advance_days(1);
     let pending_credit = build_pending_credit(60, network.now.get_date(), "S1");
     network.issue_document(0, 1, "BANK-1", pending_credit);
-    state_open_amounts(&mut network, 0, &[("S2", 40)], 7, 0);
+    submit_statement(&mut network, 0, &[("S2", 40)], 7, 0).unwrap();
 
     let expected = ["statement 2027-01-02 -7.00 -7.00", "S2 25.00 40.00", "S1 -60.00 0.00", "S2 -25.00 15.00"];
     for snapshot in [0, 1].map(|firm| network.read_books(firm).1) {
@@ -87,19 +102,19 @@ fn set_off_of_a_paid_invoice_is_an_overpayment_and_an_old_posted_day_needs_atten
     let mut network = create_network();
     network.append_lift(0, 1, 1, 50);
     submit_document(&mut network, 0, DocumentBody::Finalize).unwrap();
-    state_open_amounts(&mut network, 0, &[("S2", 40)], 0, 0);
+    submit_statement(&mut network, 0, &[("S2", 40)], 0, 0).unwrap();
     assert!(describe_history(&network, 3, &["kind", "amount"]).contains(&"paid_twice 50.00".into()));
     assert_eq!(describe_alerts(&network), ["overpayment Bakery 50.00"]);
-    state_open_amounts(&mut network, 0, &[("S2", 40)], 0, 7);
+    submit_statement(&mut network, 0, &[("S2", 40)], 0, 7).unwrap();
     network.advance_days(14);
     assert_eq!(describe_alerts(&network), [""; 0]);
     network.advance_days(1);
     network.issue_document(1, 0, "B1", build_invoice(10, 60));
-    [4, 9].into_iter().for_each(|units| state_open_amounts(&mut network, 1, &[("B1", units)], 0, 0));
+    [4, 9].into_iter().for_each(|units| submit_statement(&mut network, 1, &[("B1", units)], 0, 0).unwrap());
     assert_eq!(describe_alerts(&network), ["increase_awaits_approval Bakery 5.00", "outdated_source Bakery 31.00"]);
 
     // No approval makes more than the invoice's amount clearable, so that part awaits none.
-    state_open_amounts(&mut network, 1, &[("B1", 12)], 0, 0);
+    submit_statement(&mut network, 1, &[("B1", 12)], 0, 0).unwrap();
     assert_eq!(network.describe_invoices(0)[2], "B1 12.00 0.00 awaiting_approval");
     submit_document(&mut network, 0, DocumentBody::ApproveIncrease { invoice: "B1".into(), amount: Amount(1_200) })
         .unwrap();
@@ -130,7 +145,7 @@ fn unlocked_lift_and_its_commit_beyond_the_limit_need_attention() {
     let status = LinkStatus { reservations, ..LinkStatus::default() };
     assert_eq!(describe_attention(&network, &network.build_ledger(0), status), ["late_commit Bakery 50.00"]);
 
-    state_open_amounts(&mut network, 0, &[], 0, 0);
+    submit_statement(&mut network, 0, &[], 0, 0).unwrap();
     network.append_entry(sequencer, 1 - sequencer, build_settle(1, true)).unwrap();
     assert_eq!(describe_alerts(&network), ["over_limit Bakery 50.00"]);
     check_reports(&network);
@@ -169,7 +184,7 @@ fn append_random_entry(network: &mut Network, random: &mut Xoshiro256PlusPlus, s
             let numbers = Vec::from_iter((2..sequence).map(|index| format!("D{index}")));
             let rows =
                 Vec::from_iter(numbers.iter().map(|number| (number.as_str(), random.random_range(-30..90).max(0))));
-            return state_open_amounts(network, firm, &rows, units / 40 * 9, random.random_range(0..sequence));
+            return drop(submit_statement(network, firm, &rows, units / 40 * 9, random.random_range(0..sequence)));
         }
         11 | 12 => return network.advance_days(1),
         index => {

@@ -230,8 +230,9 @@ fn assert_rows_explain_state(state: &TrustlineState, store: &Store) {
         );
         let DebtBreakdown { debt, clearable, causes } = state.explain_debt(debtor, state.booked_at);
         assert_eq!(debt, clearable + causes.iter().map(|(_, amount)| *amount).sum());
+        // An uncovered provisional amount that no lift may take back becomes credit at its cut-off.
         let is_due = state.get_set_off_time().is_some_and(|time| time <= state.booked_at)
-            || state.get_provisional_amount(creditor) + state.get_reserved_amount(debtor) > Amount::ZERO;
+            || state.get_provisional_amount(creditor) > Amount::ZERO;
         assert!(is_due || causes.iter().all(|(cause, _)| *cause != Cause::AwaitsSetOff), "{causes:?}");
     }
     assert_eq!(net_claims[SELLER] - net_claims[BUYER], state.get_debt(BUYER) + state.get_over_limit_amount(BUYER));

@@ -181,6 +181,15 @@ fn unlocked_cancel_delays_no_document_and_commits_within_the_limit() {
 }
 
 #[test]
+fn unlocked_cancel_is_the_cause_of_what_its_part_of_the_limit_excludes() {
+    let mut log = create_log();
+    log.issue_valid(BUYER, DocumentBody::Amend(vec![Setting::GrantedLimit(Amount(0))]));
+    log.reserve_lift(SELLER, 1, Cancel, 200).unwrap();
+    log.append_entry(SELLER, Operation::Unlock(Secret([1; 32]).get_lift_id())).unwrap();
+    assert_eq!((log.get_debt(), log.list_causes()), ([300, 100], vec![(Cause::Reserved, 200)]));
+}
+
+#[test]
 fn log_never_returns_to_earlier_rules_and_finishes_their_lifts() {
     let mut log = Log { rules: EntryRules::Version4 { is_set_off_deferred: true }, ..Log::new() };
     log.issue_invoice(SELLER, "A", 80).unwrap();

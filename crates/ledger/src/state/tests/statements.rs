@@ -268,3 +268,38 @@ fn side_that_has_scanned_too_many_rows_waits_for_the_next_day() {
     });
     assert_eq!(results, [true, false, true]);
 }
+
+#[test]
+fn opposite_credits_cancel_only_by_a_set_off_that_a_later_statement_can_subtract() {
+    let mut log = Log::new_version_7();
+    log.issue_valid(BUYER, DocumentBody::PostedThrough { day: Date(99), first_day: None });
+    log.issue_valid(BUYER, build_payment(70, &[], None));
+    log.issue_valid(SELLER, build_payment(100, &[], None));
+    assert_eq!(Side::ALL.map(|side| log.replay.state.get_account(side).credit.0), [100, 70]);
+    log.append_set_off().unwrap();
+    assert_eq!(log.replay.state.get_account(SELLER).credit, Amount(30));
+    // Books that lack the set-off and have allocated the credit show no item that the set-off could raise.
+    assert!(log.issue_statement(StatementHeader { credit: Amount(69), ..build_header(100) }, &[]).is_err());
+    log.issue_statement(StatementHeader { credit: Amount(100), ..build_header(100) }, &[]).unwrap();
+    assert_eq!(log.get_debt(), [-30, 0]);
+}
+
+#[test]
+fn withdrawn_credit_counts_against_the_daily_approval_limit() {
+    for (approval_limit, clearable) in [(450, 900), (449, 450)] {
+        let mut log = create_books_log();
+        log.set_day(101);
+        log.issue_valid(BUYER, DocumentBody::Limit(build_terms(1000, approval_limit)));
+        for (day, credit) in [(96, 450), (97, 0), (98, 0)] {
+            let header = StatementHeader { credit: Amount(credit), ..build_header(day) };
+            log.issue_statement(header, &[("A", 400), ("B", 500)]).unwrap();
+        }
+        assert_eq!(
+            (log.get_debt(), log.replay.state.get_account(SELLER).increase_amount.0),
+            ([900, clearable], 900 - clearable)
+        );
+        log.issue_valid(BUYER, build_approval("A", 400));
+        log.issue_valid(BUYER, build_approval("B", 500));
+        assert_eq!(log.get_debt(), [900; 2]);
+    }
+}
