@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Allocator, Item, ItemEvent, Position, Queue, Row, SavedInvoice, Total, take_amount};
-use crate::{Amount, Side, Source, StatementHeader, StatementRow};
+use crate::{Amount, Exclusion, Side, Source, StatementHeader, StatementRow};
 
 /// A row of a side's last statement.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +57,8 @@ impl Allocator<'_> {
             invoice.count_decrease((old_amount - open).max(Amount::ZERO));
             invoice.change_limits(|limits| {
                 limits.is_stated = true;
+                // The books have the payments that the bank statements may have skipped.
+                limits.exclusion.take_if(|exclusion| *exclusion == Exclusion::Late);
                 if open > old_amount {
                     limits.add_cap(old_amount, day);
                     limits.approved = limits.approved.or(Some(old_amount));

@@ -70,6 +70,15 @@ fn credit_note_of_a_late_invoice_counts_against_the_others_until_its_release() {
 }
 
 #[test]
+fn statement_confirms_or_closes_late_invoices() {
+    let mut log = create_bank_log();
+    log.issue_valid(SELLER, build_posting(Some(96), 98));
+    ["C", "D"].into_iter().for_each(|number| drop(log.import_invoice(number, 30, 97, false).unwrap()));
+    log.issue_statement(build_header(99), &[("A", 400), ("C", 30)]).unwrap();
+    assert_eq!(log.get_debt(), [430; 2]);
+}
+
+#[test]
 fn question_lasts_until_a_document_with_its_number_decides_it() {
     let invoice = DocumentBody::Invoice { amount: Amount(100), issue_date: Some(Date(96)), due_date: None };
     let cases = [
