@@ -192,7 +192,9 @@ impl<'a> Table<'a> {
     pub fn find<Score: Ord>(text: Cow<'a, str>, score: impl Fn(&Row) -> Score) -> Option<Self> {
         // Each of several concatenated files may start with a byte order mark.
         let text = if text.contains('\u{feff}') { text.replace('\u{feff}', "").into() } else { text };
-        let candidates = SEPARATORS.into_iter().flat_map(|separator| {
+        let separators =
+            SEPARATORS.into_iter().filter(|separator| *separator == b',' || text.as_bytes().contains(separator));
+        let candidates = separators.flat_map(|separator| {
             let rows = split_rows(&text, separator).take(HEADER_SEARCH_ROW_COUNT).map_while(Result::ok);
             let rows = rows.filter(|row| row.cells.len() + row.cells.as_slice().len() <= MAX_HEADER_BYTES);
             rows.map(move |row| (separator, row))

@@ -189,6 +189,17 @@ impl Mill {
                 let day = self.firm.bank_from.and_then(|day| day.yesterday().ok());
                 return (0..2).try_for_each(|index| self.post_day(index, day, self.firm.build_source()));
             }
+            ["empty-export", day] => {
+                let (list, posted_through, credit) =
+                    (ItemList::Receivables, to_protocol_date(parse_day(day)), Amount::ZERO);
+                let header =
+                    StatementHeader { list, posted_through, set_offs_through: 0, credit, next_payment_run: None };
+                return self.issue_document(
+                    index,
+                    OWN_SIDE,
+                    Statement::build_documents(day, header, Vec::new()).unwrap().remove(0),
+                );
+            }
             ["kill-after", count] => {
                 self.document_limit = count.parse().ok();
                 return Ok(());

@@ -160,6 +160,8 @@ fn books_typed_money_only_with_the_source_typed() {
         ("2141: beside a question", "announce T 600; import 6: 6,Holding,500,INV-1041", "1300/200 ?500"),
     ]);
     assert_scenarios(&format!("{TYPED}; source books"), &[
+        ("credit note that an export has", "credit-note N 100; empty-export 15; source typed; credit-note N 100", "0/0"),
+        ("credit note that no export has", "empty-export 14; credit-note N 100; source typed; credit-note N 100", "-100/-100 ?100"),
         ("nothing is booked", "pay! P 300; credit-note N 100; import: 6,Corner Bakery,300,A / 7,Corner Bakery,-50,Refund", "1300/0"),
         ("no posted day", "import 6: 6,Corner Bakery,300,A fails complete export", "1300/0"),
     ]);
