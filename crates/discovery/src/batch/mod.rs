@@ -38,7 +38,7 @@ pub struct BatchScheduler {
     link_up_at: Time,
     /// The ids of the last batches that the node has joined. A flood could otherwise circulate on a slow loop forever.
     joined_ids: VecDeque<u32>,
-    /// The earliest time at which the node starts a batch, by when a new neighbour has adopted its level.
+    /// The earliest time at which the node starts a batch, by when a burst is saved or a new neighbour has adopted its level.
     ready_at: Time,
     /// When a node that has just started admits its debts without a batch.
     backlog_at: Option<Time>,
@@ -49,6 +49,9 @@ impl BatchScheduler {
     pub fn handle_document(&mut self, context: &mut Context, link: LinkId, debts: Debts) {
         if self.estimator.record_document(context.planner.get_debts(link), debts) {
             self.document_at = context.now;
+        }
+        if !context.planner.has_deferred_debt() {
+            self.ready_at = context.now + BATCH_DELAY;
         }
     }
 

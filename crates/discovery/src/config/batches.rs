@@ -9,6 +9,8 @@ pub const SUBSCRIPTION_COUNT: usize = 2;
 pub const MIN_PERIOD: Duration = Duration::from_secs(1);
 pub const MAX_PERIOD: Duration = Duration::from_secs(60);
 pub const PERIOD_HALF_LIFE: Duration = Duration::from_secs(10);
+/// A batch starts at least this long after its first document, so that it covers the others of the same moment.
+pub const BATCH_DELAY: Duration = Duration::from_millis(250);
 /// A node remembers this many batches, which covers a flood that takes 64 s around a loop at the shortest period.
 pub const MAX_JOINED_ID_COUNT: usize = 128;
 /// A batch is *full*, so that small amounts do not wait, up to this period. It is also the longest of a small network.
