@@ -11,7 +11,8 @@ use sinbrook_protocol::storage::{Write, WriteBatch};
 use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 
 use crate::answers::{list_field, post_batch, restore_backup, stop_peer, write_backup};
-use crate::support::{TestNode, launch_pair, wait_for_agreement};
+use crate::proxy::Proxy;
+use crate::support::{TestNode, create_pair, launch_pair, open_trustline, wait_for_agreement, wait_until};
 
 const DOCUMENTS: &str = "/v1/documents/batch";
 const RAISING_DOCUMENTS: &str = "/v1/documents/batch?raise_limit=true";
@@ -85,33 +86,36 @@ fn check_raised_limit_of_a_follower() -> bool {
     get_balance_after_credit(&nodes[0]) != Amount::ZERO
 }
 
+/// The proxy passes nothing until the sequencer has appended its invoice, so the credit needs a higher limit on arrival.
 #[test]
 fn credit_that_is_proposed_again_does_not_undo_a_later_limit() {
-    repeat_until_invoice_precedes_credit(check_limit_after_a_queued_credit);
-}
-
-fn check_limit_after_a_queued_credit() -> bool {
-    let (mut nodes, trustline) = launch_pair();
-    let arguments = ["limit", &trustline.to_string(), "--accepted-limit", "0"];
-    nodes[1].run_json(&arguments);
-    nodes[1].post_invoice(trustline, "A", "500").unwrap();
-    let [sequencer, follower] = &mut nodes;
-    stop_peer(follower, sequencer);
-    post_batch(
-        follower,
-        RAISING_DOCUMENTS,
-        trustline,
-        json!([{"kind": "credit_note", "number": "C", "amount": "500"}]),
-    );
-    follower.run_json(&arguments);
-    follower.stop(Signal::TERM);
-    sequencer.start();
-    assert_eq!(sequencer.post_invoice(trustline, "B", "200").unwrap(), "queued");
+    let [mut sequencer, mut follower] = create_pair();
+    let proxy = Proxy::launch_node(&mut sequencer);
+    (follower.config.listen_address, follower.config.advertised_address) = (None, None);
+    follower.config.save(&follower.data_directory).unwrap();
     follower.start();
-    wait_for_agreement(sequencer, follower, trustline);
+    let trustline = open_trustline(&sequencer, &follower);
+    let arguments = ["limit", &trustline.to_string(), "--accepted-limit", "0"];
+    follower.run_json(&arguments);
+    follower.post_invoice(trustline, "A", "500").unwrap();
+    wait_for_agreement(&sequencer, &follower, trustline);
+
+    proxy.lock_state().chunk_limit = Some(0);
+    let wait_for_pending = |count| {
+        wait_until("the document is pending", || follower.get_trustline(trustline).unwrap().pending_count == count)
+    };
+    let credit_note = json!([{"kind": "credit_note", "number": "C", "amount": "500"}]);
+    std::thread::scope(|scope| {
+        scope.spawn(|| post_batch(&follower, RAISING_DOCUMENTS, trustline, credit_note));
+        wait_for_pending(1);
+        scope.spawn(|| follower.run_json(&arguments));
+        assert_eq!(sequencer.post_invoice(trustline, "B", "200").unwrap(), "queued");
+        wait_for_pending(2);
+    });
+    proxy.lock_state().chunk_limit = None;
+    wait_for_agreement(&sequencer, &follower, trustline);
     let view = follower.get_trustline(trustline).unwrap();
-    assert_eq!([view.balance, view.own.accepted_limit], [get_balance_after_credit(sequencer), Amount::ZERO]);
-    get_balance_after_credit(sequencer) != Amount::ZERO
+    assert_eq!([view.balance, view.own.accepted_limit], [Amount(-20_000), Amount::ZERO]);
 }
 
 #[test]
