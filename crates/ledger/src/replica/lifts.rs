@@ -50,17 +50,18 @@ impl Replica {
         self.record.state.is_open() && self.outbox.list_restrictions(Restriction::BlockedBooking, 0).next().is_some()
     }
 
-    /// Returns whether this end refuses new restores, because its own clock has reached a cut-off or an invoice waits.
+    /// Returns whether this end refuses new restores, because either end's clock has reached a cut-off or an invoice waits.
     fn refuses_restores(&self, clocks: Clocks) -> bool {
         self.get_latest_state().get_cut_off_time().is_some_and(|time| time <= clocks.system_time)
             || self.has_blocked_invoice()
-            || self.precedence.received.has_blocked_invoice
+            || self.precedence.received.refuses_restores
     }
 
     /// Tells loop detection if restores have stopped or resumed without an entry. Returns the time until this end's next
     /// cut-off.
     pub fn update_restores(&mut self, clocks: Clocks, effects: &mut dyn Effects) -> Option<Duration> {
         let cut_off_time = self.get_latest_state().get_cut_off_time();
+        self.is_past_cut_off = cut_off_time.is_some_and(|time| time <= clocks.system_time);
         let is_stopped = cut_off_time.is_some() && self.refuses_restores(clocks);
         if std::mem::replace(&mut self.has_stopped_restores, is_stopped) != is_stopped && self.is_synced() {
             let effect = LedgerEffect::Debts(self.connection, self.get_debts(), None);

@@ -135,6 +135,8 @@ pub struct Replica {
     pub is_set_off_paused: bool,
     /// The node may have lost decisions of its owner, so it sets nothing off.
     is_restored: bool,
+    /// This end's clock has reached a cut-off. The peer is told, so that both plan with the same restorable amounts.
+    is_past_cut_off: bool,
     /// Loop detection has been told that this end refuses new restores.
     has_stopped_restores: bool,
     /// The length of a log that this follower has signed, as the sequencer has proved.
@@ -184,6 +186,7 @@ impl Replica {
             is_blocked_by_peer: false,
             is_set_off_paused: false,
             is_restored: false,
+            is_past_cut_off: false,
             has_stopped_restores: false,
             lost_entry_count: 0,
             connection: ConnectionId { link, generation: 0 },

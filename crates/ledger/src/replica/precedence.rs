@@ -20,8 +20,8 @@ use crate::{Document, DocumentBody, Effects, LedgerMessage, Setting, Side, Sides
 pub struct Precedence {
     /// The sender is the sequencer, and refuses a `SetOff`. A follower proposes none while it has a hold.
     pub refuses_set_off: bool,
-    /// An invoice of the sender waits for reservations, so it refuses new restores.
-    pub has_blocked_invoice: bool,
+    /// The sender's clock has reached a cut-off, or one of its invoices waits for reservations.
+    pub refuses_restores: bool,
     /// The outbox position of the sender's first change of terms. Of two changes, the lower position goes first.
     pub terms_change_position: Option<u64>,
 }
@@ -121,7 +121,7 @@ impl Replica {
     fn build_precedence(&self) -> Precedence {
         Precedence {
             refuses_set_off: self.side == Side::Sequencer && self.is_clearing_paused(),
-            has_blocked_invoice: self.has_blocked_invoice(),
+            refuses_restores: self.is_past_cut_off || self.has_blocked_invoice(),
             terms_change_position: self.find_terms_change(0),
         }
     }

@@ -12,8 +12,8 @@ impl Node {
         }
         let clocks = state.get_clocks(now, self.wall_clock_offset);
         let pause = state.replica.update_set_off_pause(clocks, &mut self.effects);
-        state.replica.report_precedence(&mut self.effects);
         let cut_off_delay = state.replica.update_restores(clocks, &mut self.effects);
+        state.replica.report_precedence(&mut self.effects);
         let set_off_delay = state.replica.propose_set_off(clocks, &mut self.effects);
         if let Some(delay) = [pause, cut_off_delay, set_off_delay].into_iter().flatten().min() {
             let time = *state.set_off_timer.insert(now + delay);

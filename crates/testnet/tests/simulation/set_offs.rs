@@ -1,13 +1,14 @@
 //! The cut-off of provisional amounts, and the restores that it ends.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use sinbrook_protocol::ledger::{
-    Authenticator, Direction, Document, DocumentBody, HoldReason, Operation, Rejection, Reserve, Secret, Side,
+    Authenticator, Direction, Document, DocumentBody, HoldReason, Operation, Outcome, Rejection, Reserve, Secret, Side,
     TrustlineState,
 };
 use sinbrook_protocol::wire::{LedgerMessage, Message};
-use sinbrook_protocol::{Amount, Time};
+use sinbrook_protocol::{Amount, Signer, Time};
 use sinbrook_testnet::simulator::{FaultKind, Options, START_TIME, Simulation, build_invoice};
 
 use crate::slow_clocks::step_clock;
@@ -133,4 +134,53 @@ fn invoice_that_waits_for_a_restore_precedes_further_restores() {
         simulation.run_for(SECOND / 10);
         assert_eq!(propose_restore(&mut simulation, pair, Amount(2)), expected);
     }
+}
+
+/// Lets a longer loop restore a lifted debt of the sequencer, half an hour before its cut-off. Runs `act` with the follower
+/// and the sequencer while that reservation is in flight, and returns whether it commits.
+fn is_delayed_restore_committed(act: fn(&mut Simulation, [u32; 2])) -> bool {
+    let mut simulation = Simulation::new(4, Options { repeats_queued_documents: false, ..Options::default() });
+    let mut firms = [0, 1, 2, 3];
+    firms.sort_by_key(|&firm| simulation.get_signer(firm).get_public_key());
+    let [sequencer, second, follower, fourth] = firms;
+    add_loop(&mut simulation, &[sequencer, second, follower]);
+    simulation.switch_clearing(true);
+    simulation.run_until(START_TIME + DAY - 30 * MINUTE);
+    let is_started = AtomicBool::new(false);
+    let withheld = simulation.withhold_messages(sequencer, move |peer, message| {
+        let has_entries = matches!(message, Message::Ledger(LedgerMessage::Entries { .. }));
+        let is_rejection = matches!(message, Message::Ledger(LedgerMessage::Reject { .. }));
+        peer == follower && !is_rejection && (is_started.fetch_or(has_entries, Ordering::Relaxed) || has_entries)
+    });
+    for (creditor, debtor) in [(follower, fourth), (fourth, sequencer)] {
+        simulation.open_trustline([creditor, debtor], [LIMIT; 2]);
+        simulation.submit(simulation.get_time(), creditor, debtor, build_invoice("loop", DEBT));
+    }
+    let first_sequence = get_state(&simulation, [follower, sequencer]).head.entry_count + 1;
+    assert!(simulation.run_until_condition(20 * MINUTE, |_| !withheld.lock().unwrap().is_empty()), "no restore starts");
+    act(&mut simulation, [follower, sequencer]);
+    simulation.run_for(SECOND / 20);
+    simulation.set_interceptor(sequencer, None);
+    let messages = withheld.lock().unwrap().drain(..).map(|(_, message)| message).collect();
+    simulation.inject_messages(simulation.get_time(), sequencer, follower, messages);
+    simulation.assert_promises(&[]);
+    let (disk, link) = (simulation.get_disk(follower), simulation.get_link(follower, sequencer).unwrap());
+    let operations = Vec::from_iter(disk.read_entries(link, first_sequence).map(|stored| stored.entry.operation));
+    let [Operation::Reserve(Reserve { direction: Direction::Restore, .. }), Operation::Settle(settle), ..] =
+        &operations[..]
+    else {
+        panic!("{operations:?}")
+    };
+    settle.outcome != Outcome::Aborted
+}
+
+#[test]
+fn follower_aborts_a_restore_after_its_own_cut_off_or_beside_its_blocked_invoice() {
+    assert!(is_delayed_restore_committed(|_, _| {}));
+    assert!(!is_delayed_restore_committed(|simulation, [follower, _]| {
+        simulation.start_fault(FaultKind::ClockStep(follower, HOUR.as_micros() as i64), Duration::ZERO)
+    }));
+    assert!(!is_delayed_restore_committed(|simulation, [follower, sequencer]| {
+        simulation.submit(Time::default(), follower, sequencer, build_invoice("near the limit", LIMIT));
+    }));
 }
