@@ -86,6 +86,7 @@ fn run_attacker(seed: u64) {
         let earliest_time = if attacker == 0 { ring.start } else { ring.start + SECOND / 2 };
         send_signal(&mut ring, time.max(earliest_time), [attacker, receiver], secret.get_lift_id(), signal);
     }
+    let mut margin = 10 * SECOND;
     if has_fault {
         let firm = ring.get_firm(attacker + random.random_range(1..HOP_COUNT));
         let kinds =
@@ -93,11 +94,11 @@ fn run_attacker(seed: u64) {
         let (start, kind) = (ring.start + SECOND.mul_f64(random.random()), kinds.choose(&mut random).unwrap().clone());
         let duration = *[3 * SECOND, MINUTE, 2 * DAY].choose(&mut random).unwrap();
         ring.simulation.add_fault(Fault { start: start.max(ring.simulation.get_time()), duration, kind });
+        // A lift does not age at a node without a connection, nor in the first 2 minutes with one.
+        margin += duration + 3 * MINUTE;
     }
     ring.simulation.run_for(SECOND / 2);
     ring.simulation.switch_clearing(false);
-    // A lift does not age at a node without a connection.
-    let margin = if has_fault { 2 * DAY + 10 * MINUTE } else { 10 * SECOND };
     ring.simulation.run_until(ring.start + schedule.get_deadline() + margin);
     for edge in (attacker + 1..attacker + HOP_COUNT - 1).map(|edge| edge % HOP_COUNT) {
         assert_eq!(ring.find_reservation(edge), None, "seed {seed}: the attacker holds an edge between honest firms");
