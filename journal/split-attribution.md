@@ -70,6 +70,24 @@ If the brief counts both ends of a cut link as unreachable, it allows these spli
 both promises against a dishonest initiator. The product keeps P4, because one message is far cheaper than two failures of a week.
 The same two runs show that a silent initiator can freeze a loop for as long as failures may last without a split ([806](bugs/806.md)).
 
+## Second reading of the proofs
+
+A model that had written none of this checked each argument against the protocol with [unlocks](unlocked-reservations.md). A case became a
+documented outcome only if its argument holds and the brief allows it. `protocol_limits` has their tests.
+
+| Case | Argument | The brief | Result |
+|---|---|---|---|
+| 801, a cut link | Holds. An unlock does not help: it resolves nothing, so the arc must still abort. It needs P4 against a dishonest initiator | Allows it, if a node that its neighbour on the loop cannot reach counts as unreachable. Without an operator, no other test exists: a partition has two equal sides | Documented |
+| 801, a night at the deadline | None. Deadlines that are a night apart would avoid it, at the cost of longer freezes | Allows it | Bug |
+| 801, a lift that has not aged | Holds for the restarted node, and there is none for the other two cases | Does not allow it, since the node was back in time | Bug |
+| 803, a disk copy | Holds. The second copy sees what one restored node with a cut link sees, also if its holders are beyond the cut | Has one node for each firm | Documented |
+| 803, clones of a running initiator | No longer holds. It needed an early verdict to release the other edges, which an unlock now does without one | The same | Bug |
+| 804, an aborted edge | Holds. P1 lets either end refuse any entry, and one edge of the loop must commit before the others | Promises P3 against failures, and a firm chooses its partners | Documented |
+| 804, backdating | Rests on old ledger versions, so it proves nothing about other protocols | | Bug |
+| 806, a frozen loop | Holds, by the two runs above | Allows two deadline periods | Documented |
+| 806, the silent node's own edges | Holds, by P1 | Counts from the healing, and that node never returns | Documented |
+| 806, two wrong clocks | None. The bug's file names a fix | | Bug |
+
 ## Correcting the age
 
 A node's age leaves out an absence of over 3 days, and the time before it lost its disk. Such a node was split although it was back

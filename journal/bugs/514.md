@@ -31,5 +31,5 @@ reveal timeout of 40 s waits for that node and commits. The same code without th
 
 So the second stage causes four of the five failures. It stays, because the alternative is worse. Without it, these loops clear 1.2 to 33 times later,
 each further abort holds their edges again, and loops with syncs of 5 to 8 s can abort for good, against P5. A longer reservation only delays the use of
-its amount, and [limit 7](../../docs/promises.md#always) already excepts slow disks and retried lifts from the 10 s. The campaign's check is unchanged,
+its amount, and [limit 5](../../docs/promises.md#always) already excepts slow disks and retried lifts from the 10 s. The campaign's check is unchanged,
 so fresh seeds can fail it at about this rate.

@@ -1,6 +1,6 @@
 # Two unnoticed copies of a node, or an upgrade from 0.1.0, split a lift
 
-**Status:** Open for two copies. The brief allows the case of the upgrade.
+**Status:** Open for clones of a running node. The disk copy is a [documented outcome](../split-attribution.md#second-reading-of-the-proofs). The brief allows the case of the upgrade.
 
 **Found by:** The documents, and the reproduction `staged_upgrade_split` (by models).
 
@@ -19,7 +19,7 @@ A lift of 0.1.0 has a deadline of about two minutes, which that program enforces
 past its deadline. This release refuses to convert the ledger until then, so the owner can start the old program again in time.
 It cannot change what the other nodes of 0.1.0 do. The reproduction was not run again.
 
-**Test:** Expected to fail: `two_copies_that_each_reach_one_neighbour_do_not_split_their_firm`, and
+**Test:** `two_copies_that_each_reach_one_neighbour_split_no_other_reachable_firm`. Expected to fail:
 `clones_of_a_running_initiator_that_each_reach_one_neighbour_settle_both_edges_alike` in `crates/lift/tests/rules`. The upgrade has no
 test that shows a split, because the simulator cannot run the rules of 0.1.0.
 

@@ -1,13 +1,13 @@
 # A dishonest neighbour aborts an edge, saves a refused document, hides entries or backdates invoices
 
 **Status:** The refused document is fixed, and backdating is bounded while the follower runs. An old prefix ends no earlier than the
-[recovery record](../recovery-record.md). The rest is open.
+[recovery record](../recovery-record.md). The aborted edge is a [documented outcome](../split-attribution.md#second-reading-of-the-proofs). The rest is open.
 
 **Found by:** The documents (by models).
 
 | Symptom | Cause | Analysis of a fix | Test, expected to fail |
 |---|---|---|---|
-| A creditor aborts the edge of a debtor that has committed | Its abort is final, and an entry needs both signatures | None exists. If the commit prevailed, an honest creditor that had released its upstream edge would lose instead, and a dishonest one can still refuse to sign. The debtor has the secret and both logs as evidence | `dishonest_creditor_cannot_abort_the_edge_of_a_reachable_debtor_that_has_committed` |
+| A creditor aborts the edge of a debtor that has committed | Its abort is final, and an entry needs both signatures | None exists. If the commit prevailed, an honest creditor that had released its upstream edge would lose instead, and a dishonest one can still refuse to sign. The debtor has the secret and both logs as evidence | None. `dishonest_creditor_that_aborts_a_committed_edge_` asserts the outcome |
 | A node with an empty disk gets an old prefix | Only the neighbour has the log, and each prefix is validly signed | None exists with two copies: the run equals one in which the later entries were never made. It needs a third holder of each head. A backup bounds the loss | `neighbour_cannot_hand_an_old_prefix_to_an_empty_disk` |
 | A sequencer books ten invoices on ten past days, and all are approved in the first catch-up after the follower's start | The daily approval limit counts by booking day | That catch-up equals the return of an honest history to an old disk. The follower's own signature would tell them apart, but a sequencer can offer an earlier ledger version, which returns none | `sequencer_cannot_backdate_invoices_in_the_first_catch_up_of_a_run` |
 

@@ -34,9 +34,9 @@ fn start_ring(outages: [Duration; 2], position: u16, build_fault: BuildFault, [s
 }
 
 /// Heals the network, asserts the other promises, and returns the positions of the split nodes.
-fn list_split_positions(mut ring: Ring) -> Vec<u16> {
+pub fn list_split_positions(mut ring: Ring) -> Vec<u16> {
     let splits = ring.simulation.assert_promises(&Vec::from_iter(0..HOP_COUNT.into())).splits;
-    (0..HOP_COUNT).filter(|&position| splits.iter().any(|split| split.firm == ring.get_firm(position))).collect()
+    (0..ring.hop_count).filter(|&position| splits.iter().any(|split| split.firm == ring.get_firm(position))).collect()
 }
 
 /// Asserts that only the two absent nodes are split, in either order of their return, after `position` has failed.
