@@ -105,11 +105,11 @@ async fn flush_ledger(network: &Network, node: &Node) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the records by firm, trustline, kind and number. Of several with one number, a saved one counts.
-fn list_client_records<'a>(
-    network: &'a Network,
-    contents: &Contents,
-) -> HashMap<(usize, usize), BTreeMap<(DocumentKind, &'a str), ClientRecord>> {
+/// The records of one end, by kind and number.
+type EndRecords<'a> = BTreeMap<(DocumentKind, &'a str), ClientRecord>;
+
+/// Returns the records by firm and trustline. Of several with one number, a saved one counts.
+fn list_client_records<'a>(network: &'a Network, contents: &Contents) -> HashMap<(usize, usize), EndRecords<'a>> {
     let mut records = HashMap::<_, BTreeMap<_, ClientRecord>>::new();
     for (index, invoice) in network.workload.invoices.iter().enumerate() {
         let Some(node) = network.find_node(network.workload.get_creditor(invoice)) else { continue };
