@@ -19,6 +19,20 @@ After a start, the node compares no log until its holders have named their last 
 | Entries | Every five minutes | Each commit, which adds three syncs at other firms to every lift |
 | The nonce | A keyed hash of the segment | A counter, which an old disk repeats |
 
+## Cost
+Real processes on three cores of a loaded machine, run alternately. Each figure is one run; the latencies are of 2,000 invoices.
+
+| | Three holders | None |
+|---|---|---|
+| Median latency, 15 partners (ms) | 2.45, 2.05, 2.08 | 2.12, 1.95, 2.06 |
+| Median latency, 300 partners (ms) | 8.21, 2.51 | 7.87, 2.14 |
+| A decision, 15 partners (ms) | 3 to 12 | 1.5 to 6 |
+| 150 firms reach 90% (s) | 3.4, 4.0, 4.7 | 3.9, 4.1, 4.7 |
+
+A holder receives and keeps 1.2 KB for the locator, a snapshot of 6 KB for 15 partners or 117 KB for 300, and 50 to 130 bytes for
+each invoice. A hub keeps 1.7 KB for each idle customer. A hub with 200 partners got 400,000 entries back from its holders in 34 s
+with a peak of 50 MB, and from its peers in 20 s with 82 MB.
+
 ## Wrong guesses that tests found
 - The inventory said whether the disk was lost, before the node could know.
 - A locator that arrived while the node waited was never passed on.
