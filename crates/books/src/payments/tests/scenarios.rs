@@ -177,3 +177,19 @@ fn ends_the_holds_of_earlier_releases_only_by_a_later_posted_day() {
         ("455: before the opening day", "source bank 5; import 6 4: 4,Corner Bakery,400,INV-1041", "1300/1300"),
     ]);
 }
+
+#[test]
+#[should_panic(expected = "bug 5101")]
+fn reduced_row_stays_out_of_set_offs_beside_other_money() {
+    // The customer has paid 400 in cash, which nobody enters, and then 100 by transfer.
+    let script = "cap INV-1041 600; import 7: 6,Corner Bakery,100,Flour";
+    assert_scenarios(BANK, &[("bug 5101", script, "1200/800")]);
+}
+
+#[test]
+#[should_panic(expected = "bug 5102")]
+fn void_invoice_takes_its_returned_payment_out_of_set_offs() {
+    let script = "import 7: 6,Corner Bakery,300,INV-1042 / 7,Corner Bakery,-300,Returned INV-1042; returned; \
+                  import 12: 8,Landlord,-5,Rent; cap INV-1042 0";
+    assert_scenarios(BANK, &[("bug 5102", script, "1300/1000")]);
+}

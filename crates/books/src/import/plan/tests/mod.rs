@@ -220,6 +220,15 @@ fn leaves_the_right_amounts_in_each_scenario() {
 }
 
 #[test]
+#[should_panic(expected = "bug 5103")]
+fn states_an_open_refund_beside_its_credit_note() {
+    let rows = "Name,Type,Number,Open Balance; Nord,Invoice,1,1000; Nord,Credit Memo,C1,-300; Nord,Check,55,300";
+    let mut mill = Mill::new();
+    run_import(&mut mill, &build_files(rows), "complete=true&posted_through=2027-01-09", false);
+    assert_eq!(mill.read_amounts(0, PEER_SIDE)[0], Amount(100_000), "bug 5103");
+}
+
+#[test]
 fn states_an_account_that_takes_several_entries() {
     let mut mill = Mill::new();
     for (open, expected) in [(10, 30_000), (4, 12_000)] {
