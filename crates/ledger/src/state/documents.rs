@@ -190,7 +190,11 @@ impl DocumentRules<'_> {
     fn apply_payment(&mut self, amount: Amount) -> Result<(), Rejection> {
         let issuer = self.issuer;
         let invoices = self.find_named_invoices(issuer)?;
-        let announced = self.find_open_announcement()?;
+        // An ended announcement suggests a duplicate, unless the owner has decided about the bank row that this records.
+        let announced = match self.find_open_announcement() {
+            Err(_) if self.find_recorded_credit(false).is_some() => None,
+            result => result?,
+        };
         self.state.raise_debt(issuer, amount)?;
         let announcement = match announced {
             Some((hold, announced_amount)) => {

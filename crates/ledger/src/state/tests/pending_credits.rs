@@ -73,9 +73,21 @@ fn credit_note_of_a_late_invoice_counts_against_the_others_until_its_release() {
 fn statement_confirms_or_closes_late_invoices() {
     let mut log = create_bank_log();
     log.issue_valid(SELLER, build_posting(Some(96), 98));
-    ["C", "D"].into_iter().for_each(|number| drop(log.import_invoice(number, 30, 97, false).unwrap()));
+    log.import_invoice("C", 30, 97, false).unwrap();
+    log.import_invoice("D", 30, 97, false).unwrap();
     log.issue_statement(build_header(99), &[("A", 400), ("C", 30)]).unwrap();
     assert_eq!(log.get_debt(), [430; 2]);
+}
+
+#[test]
+fn payment_that_records_a_bank_row_may_quote_an_ended_announcement() {
+    let mut log = Log::new_version_7();
+    log.issue_invoice(SELLER, "A", 100).unwrap();
+    log.issue_document(BUYER, "T", build_hold(100, HoldReason::Payment, &[])).unwrap();
+    log.issue_document(SELLER, "row", build_pending(BankCredit, 100, 99, &[])).unwrap();
+    log.issue_valid(SELLER, build_payment(100, &["A"], None));
+    assert!(log.issue_body(SELLER, build_payment(100, &[], Some("T"))).is_err());
+    log.issue_document(SELLER, "row", build_payment(100, &[], Some("T"))).unwrap();
 }
 
 #[test]
