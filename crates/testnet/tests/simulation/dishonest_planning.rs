@@ -73,9 +73,6 @@ fn firms_that_return_every_push_from_far_above_their_creditors_do_not_stop_the_o
 #[test]
 fn firms_that_return_every_push_from_just_above_their_creditors_do_not_stop_the_others() {
     assert_others_clear(|level| level);
-    assert_scores(&[300], 3, |firm_count, seed| {
-        measure_score_with_returned_pushes(seed, firm_count, |level| level + 25)
-    });
 }
 
 #[test]

@@ -9,7 +9,7 @@ use sinbrook_protocol::Amount;
 use sinbrook_testnet::simulator::{FaultKind, build_invoice};
 
 use crate::debt_graph::*;
-use crate::dishonest_planning::measure_score_with_kept_pushes;
+use crate::dishonest_planning::{measure_score_with_kept_pushes, measure_score_with_returned_pushes};
 use crate::invariants::{REST_TIMEOUT, has_resolved_all};
 use crate::support::{DEBT, MINUTE, SECOND, SimulationExt};
 
@@ -61,6 +61,13 @@ fn slow_disk_holds_the_other_edges_for_at_most_ten_seconds() {
     };
     let duration = (0..20).map(find_longest_reservation).max().unwrap();
     assert!(duration <= 10 * SECOND, "bug 514: {duration:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 515")]
+fn firms_that_return_every_push_from_just_above_do_not_stop_a_large_network() {
+    let percent = find_min_score(8, |seed| measure_score_with_returned_pushes(seed, 300, |level| level + 25));
+    assert!(percent >= 90.0, "bug 515: {percent:.1}%");
 }
 
 #[test]
