@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { startFirm, startWithInvoice, TODAY } from "./firm.js";
 import { waitUntil } from "./node.js";
 
-test("shows a provisional set-off, finalizes it, and switches corrections off", async () => {
+test("shows a provisional set-off, finalizes it, and changes the own terms", async () => {
   const [{ mill, bakery, id }, cafe] = await Promise.all([startWithInvoice(), startFirm("Cafe")]);
   for (const [supplier, customer] of [
     [bakery.node, cafe.node],
@@ -22,9 +22,11 @@ test("shows a provisional set-off, finalizes it, and switches corrections off", 
   await bakery.getRow("Set-off notices", "400.00").waitFor();
 
   await bakery.clickButton("Change set-off terms");
-  await bakery.submitDialog({ "Allow corrections": false }, "Save");
+  const terms = { "Allow corrections": false, "We announce each transfer before we send it": true };
+  await bakery.submitDialog(terms, "Save");
   await waitUntil("the term is saved", async () => !(await mill.node.getTrustline(id)).corrections);
   await bakery.waitForText("dd", "At once, without corrections");
+  assert.equal((await mill.node.getTrustline(id)).peer.payment_run, true);
 });
 
 test("explains a debt, and lowers it by a payment on account", async () => {

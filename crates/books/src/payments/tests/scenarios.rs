@@ -193,3 +193,11 @@ fn void_invoice_takes_its_returned_payment_out_of_set_offs() {
                   import 12: 8,Landlord,-5,Rent; cap INV-1042 0";
     assert_scenarios(BANK, &[("bug 5102", script, "1300/1000")]);
 }
+
+#[test]
+#[should_panic(expected = "bug 5104")]
+fn books_one_transfer_once_although_two_formats_date_it_differently() {
+    let script = "import 7: Value date,Name,Amount,Text\n2027-01-06,Corner Bakery,500,INV-1041 + \
+                  Booking date,Name,Amount,Text\n2027-01-07,Corner Bakery,500,INV-1041";
+    assert_scenarios(BANK, &[("bug 5104", script, "800/300 ?500")]);
+}
