@@ -130,6 +130,9 @@ pub struct ImportItem {
     /// It is an invoice whose `amount` is the customer's credit.
     #[serde(skip)]
     pub(super) is_overpaid: bool,
+    /// It has free text, which may say that it is factored or collected.
+    #[serde(skip)]
+    pub(super) has_note: bool,
     #[serde(skip)]
     pub(super) status: ItemStatus,
 }

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use sinbrook_books::payments::{AccountView, FirmView};
-use sinbrook_protocol::ledger::{DocumentKind, Source};
+use sinbrook_protocol::ledger::Source;
 use sinbrook_protocol::{LinkId, Node, TrustlineId};
 
 use super::requests::DocumentRequest;
+use super::sources::has_default_source;
 use super::{Service, ServiceError};
 use crate::calendar::{read_wall_clock, to_civil_date};
 
@@ -68,13 +69,8 @@ impl Service {
             self.get_firm_view().build_source(),
         );
         let list_documents = move |node: &Node| {
-            let has_default = |link: &LinkId| {
-                let view = node.get_trustline(*link);
-                view.record.state.get_account(view.side).source == Source::Typed
-                    && node.find_pending_document(*link, DocumentKind::Account, &document.number).is_none()
-            };
             let links = ids.into_iter().filter_map(|id| node.find_link(id));
-            links.filter(has_default).map(|link| Ok((link, document.clone()))).collect()
+            links.filter(|link| has_default_source(node, *link)).map(|link| Ok((link, document.clone()))).collect()
         };
         self.submit_documents::<_, ServiceError>(list_documents).await;
     }

@@ -121,8 +121,7 @@ impl Service {
         let is_statement =
             |document: &Document| source != Source::Books && document.get_kind() == DocumentKind::Statement;
         accounts.retain(|account| {
-            account.ledger_version >= 7
-                && (account.get_source().0 != source || account.queued_documents.iter().any(is_statement))
+            account.get_source().0 != source || account.queued_documents.iter().any(is_statement)
         });
         let documents: Vec<_> = accounts.iter().map(|account| (account.link, document.clone())).collect();
         let results = self.submit_plan(guard, documents).await?;
@@ -150,7 +149,8 @@ impl Service {
         }
     }
 
-    /// Gives the firm's source to each trustline that is opened, or whose peer upgrades, until that source is `typed`.
+    /// Gives the firm's source to each trustline that is opened, until that source is `typed`. With an older peer it
+    /// waits in the outbox, where it precedes the first set-off after that peer's upgrade.
     pub(crate) fn follow_source(self: &Arc<Self>) {
         let (service, mut commits) = (self.clone(), self.engine.watch_commits());
         tokio::spawn(async move {
@@ -213,10 +213,13 @@ fn format_unique_number(prefix: &str) -> String {
 fn lacks_source(node: &Node, link: LinkId) -> bool {
     let trustline = node.get_trustline(link);
     let state = &trustline.record.state;
-    trustline.record.ledger_version >= 7
-        && trustline.has_caught_up
-        && state.is_open()
-        && state.get_account(trustline.side).source == Source::Typed
+    trustline.has_caught_up && state.is_open() && has_default_source(node, link)
+}
+
+/// Returns whether this firm's account on `link` has the source `typed`, and no change of that is queued.
+pub(super) fn has_default_source(node: &Node, link: LinkId) -> bool {
+    let trustline = node.get_trustline(link);
+    trustline.record.state.get_account(trustline.side).source == Source::Typed
         && !node.get_pending_documents(link).any(|document| matches!(document.body, DocumentBody::Source { .. }))
 }
 

@@ -229,6 +229,7 @@ impl RowMerger<'_> {
         document.total_sum += total;
         let first = &mut self.items[index];
         first.exclusion = first.exclusion.take().or_else(|| item.exclusion.clone());
+        first.has_note |= item.has_note;
         let has_equal_terms = has_equal_terms(first, &item);
         // Without their transaction numbers, consecutive splits in Sage may be equal.
         let is_consecutive = std::mem::replace(&mut document.last_row_number, row.number) + 1 == row.number;

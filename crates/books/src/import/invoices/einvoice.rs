@@ -4,7 +4,7 @@ use roxmltree::Node;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::Exclusion;
 
-use super::status::find_method_exclusion;
+use super::status::{find_method_exclusion, has_word};
 use super::syntax::{SYNTAXES, Syntax};
 use crate::import::columns::ColumnMapping;
 use crate::import::field::{Field, Layout};
@@ -201,12 +201,14 @@ fn read_item(root: Node, syntax: &Syntax) -> Result<ImportItem, String> {
     if payee.first().is_some_and(|payee| seller.iter().any(|seller| is_same_firm(seller, payee))) {
         payee.clear();
     }
+    let notes = [list_texts(header, &[syntax.note]), list_texts(settlement, syntax.payment_notes)].concat();
     let mut item = ImportItem {
         number: find_text(header, &[syntax.number]).ok_or_else(|| describe_missing(syntax.number))?,
         counterparty: buyer_names.next().ok_or_else(|| describe_missing(syntax.buyer))?,
         counterparty_aliases: buyer_names.collect(),
         seller,
         payee,
+        has_note: notes.iter().any(|note| has_word(note)),
         issue_date: read_date(header, &[syntax.issue_date])?,
         due_date: read_date(settlement, syntax.due_date)?,
         ..read_amounts(settlement, syntax)?

@@ -8,7 +8,7 @@ use super::bank_layout::check_no_bank_statement;
 use super::headings::HeadingReader;
 use super::plausibility::unassign_implausible_columns;
 use super::side::{SideDecision, SideEvidence, find_type_prefix, is_heading_row};
-use super::status::{find_exclusion, find_text_ambiguity, read_status};
+use super::status::{find_exclusion, find_text_ambiguity, has_word, read_status};
 use super::totals::TotalTracker;
 use crate::import::cells::CellReader;
 use crate::import::columns::ColumnMapping;
@@ -330,6 +330,7 @@ impl<'a> RowReader<'a> {
             issue_date: self.cells.read_date(row, Field::IssueDate)?,
             due_date: self.cells.read_date(row, Field::DueDate)?,
             invoice: find_text(Field::Invoice),
+            has_note: self.cells.list_texts(row, &[Field::Note]).any(has_word),
             ..ImportItem::default()
         })
     }

@@ -76,6 +76,12 @@ pub(super) fn find_exclusion(cells: &CellReader, row: &Row, is_credit: bool) -> 
     })
 }
 
+/// Returns whether the note `text` has a word, and not only identifiers such as `PO-17`.
+pub(super) fn has_word(text: &str) -> bool {
+    let is_identifier = |part: &str| part.is_ascii() && part.contains(char::is_numeric);
+    text.split_whitespace().any(|part| part.contains(char::is_alphabetic) && !is_identifier(part))
+}
+
 /// Returns why a document with the means of payment `method` could be paid a second time after a set-off.
 pub(super) fn find_method_exclusion(method: &str) -> Option<Box<ItemExclusion>> {
     (!VOCABULARY.words.customer_initiated.contains(method)).then(|| {

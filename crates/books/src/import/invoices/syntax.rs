@@ -6,13 +6,14 @@ use crate::import::field::Layout;
 pub(super) struct Syntax {
     pub layout: Layout,
     pub roots: &'static [(&'static str, &'static str)],
-    /// The element to which the next four are relative.
+    /// The element to which the next five are relative.
     pub header: &'static str,
     pub number: &'static str,
     pub type_code: &'static [&'static str],
     pub issue_date: &'static str,
     /// In UBL, a note starts with its subject code, as in `#ACC#`.
     pub note_subject: &'static [&'static str],
+    pub note: &'static str,
     pub test_indicator: &'static [&'static str],
     /// The business process, relative to the root.
     pub process: &'static str,
@@ -32,6 +33,8 @@ pub(super) struct Syntax {
     pub currency: &'static str,
     pub due_date: &'static [&'static str],
     pub payment_means: &'static str,
+    /// The free text about the payment.
+    pub payment_notes: &'static [&'static str],
     /// The reference of a direct debit mandate.
     pub mandate: &'static str,
     /// The number of the card that pays.
@@ -64,6 +67,7 @@ const UBL: Syntax = Syntax {
     type_code: &["InvoiceTypeCode", "CreditNoteTypeCode"],
     issue_date: "IssueDate",
     note_subject: &["Note"],
+    note: "Note",
     test_indicator: &[],
     process: "ProfileID",
     agreement: "",
@@ -84,6 +88,7 @@ const UBL: Syntax = Syntax {
     currency: "DocumentCurrencyCode",
     due_date: &["DueDate", "PaymentMeans/PaymentDueDate"],
     payment_means: "PaymentMeans/PaymentMeansCode",
+    payment_notes: &["PaymentTerms/Note", "PaymentMeans/InstructionNote"],
     withheld_tax: &["WithholdingTaxTotal/TaxAmount"],
     tax_subtotal: ["TaxTotal/TaxSubtotal", "TaxCategory/ID", "TaxAmount"],
     mandate: "PaymentMeans/PaymentMandate/ID",
@@ -105,6 +110,7 @@ const CII: Syntax = Syntax {
     type_code: &["TypeCode"],
     issue_date: "IssueDateTime/DateTimeString",
     note_subject: &["IncludedNote/SubjectCode"],
+    note: "IncludedNote/Content",
     test_indicator: &["ExchangedDocumentContext/TestIndicator/Indicator"],
     process: "ExchangedDocumentContext/BusinessProcessSpecifiedDocumentContextParameter/ID",
     agreement: "SupplyChainTradeTransaction/ApplicableHeaderTradeAgreement",
@@ -126,6 +132,7 @@ const CII: Syntax = Syntax {
     currency: "InvoiceCurrencyCode",
     due_date: &["SpecifiedTradePaymentTerms/DueDateDateTime/DateTimeString"],
     payment_means: "SpecifiedTradeSettlementPaymentMeans/TypeCode",
+    payment_notes: &["SpecifiedTradePaymentTerms/Description", "SpecifiedTradeSettlementPaymentMeans/Information"],
     withheld_tax: &[],
     tax_subtotal: ["ApplicableTradeTax", "CategoryCode", "CalculatedAmount"],
     mandate: "SpecifiedTradePaymentTerms/DirectDebitMandateID",

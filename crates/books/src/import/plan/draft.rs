@@ -111,7 +111,10 @@ impl<'a> AccountDraft<'a> {
                 .apply_operation(Side::Sequencer, EntryRules::Version3, Operation::Upgrade { version: RULES_VERSION })
                 .ok();
         }
-        for document in &account.queued_documents {
+        // The documents that an older peer takes pass those that wait for its upgrade.
+        let (sendable, suspended): (Vec<_>, Vec<_>) = (account.queued_documents.iter())
+            .partition(|document| document.body.get_ledger_version() <= account.ledger_version);
+        for document in sendable.into_iter().chain(suspended) {
             // One that fails is in the log by now, or will be refused.
             draft.apply_document(document.clone()).ok();
         }
@@ -200,9 +203,7 @@ impl<'a> AccountDraft<'a> {
         if self.has_statements() {
             self.documents.push(document);
         } else {
-            let documents = convert_for_old_peer(document, self.account.side);
-            let documents: Vec<_> = documents.filter(|document| self.is_issuable(document)).collect();
-            self.documents.extend(documents);
+            self.add_old_peer_documents(convert_for_old_peer(document, self.account.side));
         }
         Ok(index)
     }
@@ -214,6 +215,19 @@ impl<'a> AccountDraft<'a> {
         for document in questions.into_iter().chain([build_posted_through(day, None)]) {
             self.add_document(document).ok();
         }
+    }
+
+    /// Holds the open invoice `saved` like a new one if the peer is older, because a kill may have separated the two.
+    pub fn hold_for_old_peer(&mut self, saved: &SavedDocument) {
+        if !self.has_statements() {
+            let invoices = std::slice::from_ref(&saved.number);
+            self.add_old_peer_documents(build_hold(&saved.number, saved.amount, invoices, false));
+        }
+    }
+
+    fn add_old_peer_documents(&mut self, documents: impl IntoIterator<Item = Document>) {
+        let documents: Vec<_> = documents.into_iter().filter(|document| self.is_issuable(document)).collect();
+        self.documents.extend(documents);
     }
 
     /// Returns whether the log lacks the hold `document` and has debt for it to cover, or `document` is no hold.
@@ -255,17 +269,18 @@ impl<'a> AccountDraft<'a> {
     }
 }
 
+fn build_hold(subject: &str, amount: Amount, invoices: &[String], is_excluded: bool) -> Option<Document> {
+    let (prefix, reason) =
+        if is_excluded { ("excluded", HoldReason::Receivable) } else { ("unconfirmed", HoldReason::Unreconciled) };
+    let number = format!("{prefix} {}", hash_text(subject));
+    Some(Document { number, body: DocumentBody::Hold { amount, reason, invoices: invoices.into() } })
+}
+
 /// Returns what stands for `document` of `issuer` with a peer before ledger version 7.
 ///
 /// Nothing is set off until that peer upgrades. An unreconciled hold then lasts until the source has covered it, as an
-/// unconfirmed invoice, a cap or a pending credit would.
+/// unconfirmed invoice, a cap or a pending credit would. The source waits in the outbox, where it precedes any set-off.
 fn convert_for_old_peer(document: Document, issuer: Side) -> impl Iterator<Item = Document> {
-    let build_hold = |subject: &str, amount, invoices: &[String], is_excluded| {
-        let (prefix, reason) =
-            if is_excluded { ("excluded", HoldReason::Receivable) } else { ("unconfirmed", HoldReason::Unreconciled) };
-        let number = format!("{prefix} {}", hash_text(subject));
-        Some(Document { number, body: DocumentBody::Hold { amount, reason, invoices: invoices.into() } })
-    };
     let (number, names) = (&document.number, document.get_named_invoices());
     let documents = match &document.body {
         _ if document.get_creditor(issuer).is_some_and(|creditor| creditor != issuer) => [None, None],
@@ -277,6 +292,7 @@ fn convert_for_old_peer(document: Document, issuer: Side) -> impl Iterator<Item 
         DocumentBody::Cap { invoice, .. } => [build_hold(invoice, Amount::MAX, names, false), None],
         DocumentBody::Exclude { invoice, .. } => [build_hold(invoice, Amount::MAX, names, true), None],
         DocumentBody::PendingCredit(credit) => [build_hold(number, credit.amount, &[], false), None],
+        DocumentBody::Source { .. } => [Some(document), None],
         body => [(body.get_ledger_version() < 7).then_some(document), None],
     };
     documents.into_iter().flatten()

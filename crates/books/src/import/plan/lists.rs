@@ -314,6 +314,9 @@ impl<'a> AccountRows<'a> {
             _ => Amount::ZERO,
         };
         let is_held = open < stated_amount;
+        if invoice.is_some() && !is_held && self.side == FileSide::Receivables && self.source == Source::Typed {
+            draft.hold_for_old_peer(saved);
+        }
         match &item.status {
             ItemStatus::Closed(Closure::Corrected, _) if is_held => self.replace_invoice(draft, saved),
             _ if is_held => self.cap_invoice(draft, saved, open),

@@ -4,6 +4,7 @@
 //! new documents, and only lowers what is clearable. No rule compares two amounts to decide whether they are the same
 //! money, and the documents carry the files' numbers, so they can wait in the outbox.
 
+mod collection;
 mod concerns;
 mod counterparties;
 mod draft;
@@ -19,7 +20,7 @@ mod tests;
 use std::collections::BTreeSet;
 
 use jiff::civil::Date;
-use sinbrook_protocol::ledger::{Document, DocumentBody, Rejection, Setting, Side, Source};
+use sinbrook_protocol::ledger::{Document, DocumentBody, Rejection, Side, Source};
 use sinbrook_protocol::{Amount, LinkId};
 
 use self::counterparties::LinkResult;
@@ -95,8 +96,8 @@ pub fn plan_import(
     let collected_links = planner.list_collected_links()?;
     for (account, rows) in context.accounts.iter().zip(account_rows) {
         let is_collected = collected_links.contains(&account.link);
-        let affects_all = options.complete || options.posted_through.is_some();
-        if affects_all || is_collected || !rows.is_empty() || moved_invoices.has_link(account.link) {
+        let affects_all = options.complete || options.posted_through.is_some() || options.collected_customers.is_some();
+        if affects_all || !rows.is_empty() || moved_invoices.has_link(account.link) {
             planner.read_draft(account.link, |draft| {
                 planner.plan_account(draft, &rows, is_collected, &moved_invoices, &mut plan)
             })??;
@@ -105,7 +106,8 @@ pub fn plan_import(
     let has_receivables = files.iter().any(|file| file.get_side() == FileSide::Receivables);
     let is_attested = options.posted_through.is_some() || planner.attestation.is_some();
     plan.summary.needs_collection_answer =
-        has_receivables && is_attested && !context.has_collection_answer && options.collected_customers.is_none();
+        has_receivables && (is_attested || plan.noted_count > 0) && !planner.has_collection_answer();
+    plan.warnings.extend(collection::describe_noted_customers(plan.noted_count));
     if has_receivables && !is_attested && plan.summary.accounts.iter().any(|account| account.new_invoice_count > 0) {
         plan.warnings.push(describe_confirmation(planner.source).into());
     }
@@ -252,25 +254,6 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn list_collected_links(&self) -> Result<BTreeSet<LinkId>, ImportError> {
-        let find_link = |name: &str| {
-            let link = self.counterparties.find_link(name.trim(), &[]);
-            let account = self.context.accounts.iter().find(|account| name.trim().parse() == Ok(account.id));
-            let link = account.map_or(link, |account| Ok(account.link));
-            link.map_err(|error| ImportError::Option(format!("collected_customers: {}", error.message)))
-        };
-        match self.options.collected_customers.as_deref().map(str::trim) {
-            None => Ok(BTreeSet::new()),
-            Some(text) if text.eq_ignore_ascii_case("none") => Ok(BTreeSet::new()),
-            Some(text) if text.eq_ignore_ascii_case("all") => {
-                Ok(self.context.accounts.iter().map(|account| account.link).collect())
-            }
-            Some(text) => {
-                find_link(text).map(|link| [link].into()).or_else(|_| text.split(',').map(find_link).collect())
-            }
-        }
-    }
-
     /// Adds the documents of one trustline to `plan`. What restricts clearing comes first, and what confirms invoices
     /// last, so that no prefix of them makes paid debt clearable.
     fn plan_account(
@@ -282,16 +265,14 @@ impl<'a> Planner<'a> {
         plan: &mut ImportPlan,
     ) -> Result<(), ImportError> {
         let (account, old_balance) = (draft.account, draft.get_balance());
-        let own_party = &draft.state.parties[account.side];
-        if is_collected && own_party.set_off.is_enabled {
-            let body = DocumentBody::Amend(vec![Setting::SetOffEnabled(false)]);
-            draft.add_document(Document { number: self.format_unique_number("collected"), body }).ok();
-        }
+        self.plan_set_off_term(draft, rows, is_collected, plan);
         let mut payable_amount = None;
         for side in [FileSide::Payables, FileSide::Receivables] {
             let rows: Vec<_> = rows.iter().copied().filter(|row| row.side == side).collect();
             if side == FileSide::Receivables && !rows.is_empty() {
                 plan.summary.concerns.extend(self.check_side(draft, &rows));
+            }
+            if side == FileSide::Receivables && !(rows.is_empty() && draft.has_statements()) {
                 self.plan_source(draft);
             }
             if self.is_statement(side) {

@@ -173,6 +173,8 @@ pub struct ImportPlan {
     /// The indexes of the documents of each account of `summary`.
     pub(super) account_documents: Vec<std::ops::Range<usize>>,
     pub(super) warnings: Vec<String>,
+    /// The number of customers whose set-offs wait for the answer on factoring and direct debits.
+    pub(super) noted_count: usize,
     /// See [`ImportPlan::build_reports`].
     pub(super) reports: Vec<ImportReport>,
     /// For each item of `reports`, the index of the document that posts it.

@@ -34,6 +34,8 @@ pub struct Log {
     pub account_code: Option<String>,
     /// The documents that wait while the peer is offline.
     pub outbox: Option<Vec<Document>>,
+    /// The documents that wait for the peer's upgrade. Later ones pass them.
+    pub suspended_documents: Vec<Document>,
 }
 
 #[derive(Clone)]
@@ -41,6 +43,7 @@ pub struct Mill {
     pub logs: RefCell<Vec<Log>>,
     pub firm: FirmView,
     pub has_chosen_source: bool,
+    pub has_collection_answer: bool,
     pub booked_sequences: BTreeMap<TrustlineId, u64>,
     event_count: i64,
 }
@@ -90,6 +93,7 @@ impl Mill {
                 ledger_version: 7,
                 account_code: None,
                 outbox: None,
+                suspended_documents: Vec::new(),
             }
         };
         let (bank_from, bank_posted_through, booked_sequences) = Default::default();
@@ -101,7 +105,7 @@ impl Mill {
             today: get_date(10),
         };
         let logs = Vec::from(keys.map(build_log)).into();
-        let mut mill = Self { logs, firm, has_chosen_source: false, booked_sequences, event_count: 0 };
+        let mut mill = Self { logs, firm, has_chosen_source: false, has_collection_answer: false, booked_sequences, event_count: 0 };
         for (index, peer_name) in PEER_NAMES.into_iter().enumerate() {
             for (side, name) in [(OWN_SIDE, "Mill"), (PEER_SIDE, peer_name)] {
                 let profile = Profile { name: name.into(), currency: "EUR".into(), ..Profile::default() };
@@ -181,7 +185,7 @@ impl Mill {
             has_caught_up: true,
             ledger_version: log.ledger_version,
             state: log.replay.state.clone(),
-            queued_documents: log.outbox.clone().unwrap_or_default(),
+            queued_documents: log.suspended_documents.iter().chain(log.outbox.iter().flatten()).cloned().collect(),
         };
         let context = ImportContext {
             firm: self.firm.clone(),
@@ -189,7 +193,7 @@ impl Mill {
             names: vec!["Mill".into()],
             now,
             has_chosen_source: self.has_chosen_source,
-            has_collection_answer: true,
+            has_collection_answer: self.has_collection_answer,
             booked_export: None,
             booked_sequences: self.booked_sequences.clone(),
         };
@@ -202,8 +206,11 @@ impl Mill {
     /// Queues or saves the planned `document`, which the ledger must accept.
     pub fn submit_document(&mut self, link: LinkId, document: Document) {
         let log = &mut self.logs.get_mut()[link.get_index()];
-        assert!(document.body.get_ledger_version() <= log.ledger_version, "the peer cannot read {document:?}");
         match &mut log.outbox {
+            _ if document.body.get_ledger_version() > log.ledger_version => {
+                assert!(matches!(document.body, DocumentBody::Source { .. }), "the peer cannot read {document:?}");
+                log.suspended_documents.push(document);
+            }
             Some(outbox) => outbox.push(document),
             None => self.issue_document(link.get_index(), OWN_SIDE, &document.number, document.body).unwrap(),
         }
