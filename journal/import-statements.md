@@ -15,10 +15,31 @@ An export now overwrites the open amounts, and every other file only lowers what
 | A statement's number | Its content, the time, or both | Both. With the content alone, the exports A, B, A of one day leave B's balance. With the time alone, a repeat sends 3,000 entries: 10.7 s against 3.2 s |
 | A kill in the middle | One transaction for all trustlines, or an order | The order: restrictions, invoices, and last what confirms them. The scenario test kills each import after every document |
 | Payables on a two-way trustline | Refuse without them, hold the opposite debt, or stop for `--yes` | Stop, and only if that customer's debt falls. A hold would show each ordinary payment to the peer as a payment of ours |
-| Factoring and direct debits | A stored list that excludes each invoice, or the trustline's set-off term | The term. It is in the log, and covers typed invoices too. It also stops set-offs in the other direction. A script that gives no answer gets a warning and is not stopped |
+| Factoring and direct debits | A stored list that excludes each invoice, or the trustline's set-off term | The term. It is in the log, and covers typed invoices too. It also stops set-offs in the other direction. See below for a firm that gives no answer |
 | An undated row | The day of the import, or the attested day | The attested day for a complete export. Otherwise the next export of the same day could not close it |
 | An older peer | Switch set-offs off and on again, or plain invoices with unreconciled holds | The holds, which the ledger turns into pending credits at the first attestation. Switching would make a typed firm's imported invoices clearable by the upgrade |
 | The side of a file | A list of titles of payables, or a list of harmless words | Harmless words: the first list had missed 16 of 19 titles. A name is tolerated after a label such as `Source:`, before `report`, and beside a title of receivables. So `Dobavljači report` passes |
+
+## A script that never answers the question on factoring
+
+It only got a warning, so an invoice whose note assigned it was set off by default, which 0.4.0 had refused.
+
+| Option | Why not |
+|---|---|
+| Refuse each attestation without the answer | Three commands attest, and an ordinary file must need nothing but the attestation |
+| Exclude each invoice with a note, and release it by the answer | It needs a new cause in the ledger that yields to `Late` and to the owner's exclusions, and one entry for each invoice |
+| **Switch set-offs off with a customer whose invoice has a note** | Chosen. It is what the answer does, takes one entry, precedes every attestation, and works with an older peer |
+
+A note is any free text with a word. The answer switches set-offs on again unless the owner has changed that term since.
+Factoring that no file mentions remains a limit, as it is for a typed invoice.
+
+## A peer of 0.4.0
+
+The source used to follow that peer's upgrade by up to 1 s, in which a typed invoice of a firm with books was clearable. It
+now waits in the outbox, where it precedes any set-off. The cost: a payment for a decrease that is still queued at the
+upgrade is refused, and the balance is too high until the next export. With the released binary, in 16 runs (both roles,
+four ways to get a source, online or offline at the second import), nothing was set off before the upgrade, no imported
+invoice before its attestation, and the balance after the next attestation was exact.
 
 ## What failed
 
@@ -52,5 +73,4 @@ submits nothing. Neither was the longest wait of other invoices with chunks of 5
 | All online | 3.2 s | 18.7 s (12.1 s of CPU) | 3.2 s | 7.7 s | 69 MB, 172 MB |
 | All offline, before repeats were skipped | 3.7 s | 8.0 s | 22.3 s | 16.3 s | 38 MB, 208 MB |
 
-The targets are 10 s, 3 s for a repeat, and 150 MB. These runs miss them. A parsed row takes about 400 bytes, and an import
-holds all rows while it plans; with every peer offline, it also copies and replays the outbox.
+These runs miss the targets of 10 s, 3 s for a repeat, and 150 MB. [The next steps](import-speed.md) have their own file.

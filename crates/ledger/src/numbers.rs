@@ -2,6 +2,8 @@
 //!
 //! A store indexes the result of [`get_number_key`], so changing that needs a new storage format.
 
+use std::borrow::Cow;
+
 use unicode_normalization::UnicodeNormalization;
 
 use crate::{DocumentKey, DocumentKind};
@@ -12,23 +14,31 @@ const HOMOGLYPHS: [&str; 2] = ["авеікмнорстухαβεζηικμνορ
 /// Returns the form that look-alike numbers share: the runs of letters and of digits, without letter case, leading
 /// zeros and the suffix of [`remove_year`]. So `INV-0417` equals `inv 417`, but `1-23` differs from `12-3`.
 pub fn get_number_key(number: &str) -> String {
-    let number = fold_case(remove_year(number));
-    let number = remove_numeric_format(&number).unwrap_or(number);
-    let characters: Vec<char> = number.chars().map(convert_to_latin).collect();
-    let classify = |character: &char| (character.is_alphanumeric(), character.is_ascii_digit());
-    let mut key = String::with_capacity(number.len());
-    for run in characters.chunk_by(|first, second| classify(first) == classify(second)) {
-        if run[0].is_alphanumeric() {
-            let zero_count = run[..run.len() - 1].iter().take_while(|character| **character == '0').count();
-            key.extend((!key.is_empty()).then_some(' '));
-            key.extend(&run[zero_count..]);
+    let number = remove_year(number);
+    let number = if number.is_ascii() { Cow::from(number) } else { fold_case(number).into() };
+    let number = remove_numeric_format(&number).map_or(number, Cow::from);
+    let (mut key, mut last_class, mut run_start) = (String::with_capacity(number.len() + 4), None, 0);
+    for character in number.chars().map(|character| convert_to_latin(character).to_ascii_lowercase()) {
+        let class = character.is_alphanumeric().then_some(character.is_ascii_digit());
+        if class.is_some() {
+            if class != last_class {
+                key.extend((!key.is_empty()).then_some(' '));
+                run_start = key.len();
+            } else if key[run_start..] == *"0" {
+                key.pop();
+            }
+            key.push(character);
         }
+        last_class = class;
     }
-    if key.is_empty() { number } else { key }
+    if key.is_empty() { number.into() } else { key }
 }
 
 fn convert_to_latin(character: char) -> char {
-    let mut pairs = HOMOGLYPHS[0].chars().zip(HOMOGLYPHS[1].chars()).take_while(|_| !character.is_ascii());
+    if character.is_ascii() {
+        return character;
+    }
+    let mut pairs = HOMOGLYPHS[0].chars().zip(HOMOGLYPHS[1].chars());
     pairs.find(|(letter, _)| *letter == character).map_or(character, |(_, latin)| latin)
 }
 
@@ -68,6 +78,9 @@ pub fn remove_year(number: &str) -> &str {
 
 /// Returns the digits of an integer that a spreadsheet has formatted, as in `417.0` or `10,417`.
 fn remove_numeric_format(number: &str) -> Option<String> {
+    if !number.bytes().all(|byte| byte.is_ascii_digit() || b".,".contains(&byte)) {
+        return None;
+    }
     let integer = [".0", ".00", ",0", ",00"].iter().find_map(|suffix| number.strip_suffix(suffix)).unwrap_or(number);
     let has_valid_groups = integer.split(',').skip(1).all(|group| group.len() == 3);
     (has_valid_groups && integer.bytes().all(|byte| byte.is_ascii_digit() || byte == b','))

@@ -8,16 +8,22 @@ use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
+use jiff::ToSpan;
+use jiff::civil::Date;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use sinbrook_books::calendar::{read_wall_clock, to_civil_date};
 use sinbrook_node::api::MAX_BATCH_ITEMS;
 use sinbrook_node::client::Client;
+use sinbrook_node::service::SourceStatus;
 use sinbrook_protocol::{Amount, TrustlineId};
 
 const CUSTOMER_COUNT: usize = 2_700;
 const SUPPLIER_COUNT: usize = 300;
 const INVOICES_PER_TRUSTLINE: usize = 200;
 const IMPORT_ROW_COUNT: usize = 10_000;
+/// Each run of `measure` books two of these days.
+const BANK_DAY_COUNT: i32 = 12;
 const PROBE_THREAD_COUNT: u32 = 8;
 /// With all threads, 200 invoices a second.
 const PROBE_INTERVAL: Duration = Duration::from_millis(40);
@@ -67,13 +73,14 @@ const REQUESTS: &[&str] = &[
 const INVOICE_HEADER: &str = "counterparty,number,amount,issue_date";
 const BANK_HEADER: &str = "counterparty,reference,amount,value_date";
 
-/// The label, the path, the file's header and the expected state of its rows, in the order of a working week.
+/// The label, the path, the file's header and the expected state of its rows, in the order of a working week. `DAY`
+/// stands for the date of the rows.
 const IMPORTS: [(&str, &str, &str, &str); 5] = [
     ("preview", "/v1/imports?dry_run=true", INVOICE_HEADER, "new"),
     ("new invoices", "/v1/imports", INVOICE_HEADER, "saved"),
     ("repeat", "/v1/imports", INVOICE_HEADER, "already_saved"),
-    ("bank statement", "/v1/bank-statements", BANK_HEADER, "saved"),
-    ("bank statement again", "/v1/bank-statements", BANK_HEADER, "already_saved"),
+    ("bank statement", "/v1/bank-statements?posted_through=DAY", BANK_HEADER, "saved"),
+    ("bank statement again", "/v1/bank-statements?posted_through=DAY", BANK_HEADER, "already_saved"),
 ];
 
 const COMMANDS: &[&str] = &[
@@ -204,18 +211,28 @@ fn measure_books(hub: &Client, filter: &str) -> Result<()> {
     println!("{:56} median ms   max ms       MB  node MB  invoice p50 ms   p99 ms", "request");
     let phases = [("/v1/invoices", Duration::ZERO), ("/health", PHASE_DURATION)];
     for (path, duration) in phases.into_iter().chain(REQUESTS.iter().map(|path| (*path, PHASE_DURATION))) {
-        let url = path.replace("ID", &customers[CUSTOMER_COUNT - 1].id.to_string());
+        let url = path.replace("ID", &customers[customers.len() - 1].id.to_string());
         measure_phase(path, duration, &|| Ok(io::copy(&mut hub.get_stream(&url, &[])?, &mut io::sink())?))?;
     }
-    for customer_count in [15, CUSTOMER_COUNT - 1] {
-        let (customers, prefix) = (&customers[1..=customer_count], generate_number()?);
+    for customer_count in [15, customers.len() - 1] {
+        let (customers, prefix, day) = (&customers[1..=customer_count], generate_number()?, start_bank_day(hub)?);
         for (label, path, header, expected_state) in IMPORTS {
             let label = format!("import: {label}, {customer_count} trustlines");
-            let file = build_file(header, prefix, customers);
-            measure_phase(&label, Duration::ZERO, &|| import_file(hub, path, &file, expected_state))?;
+            let (file, path) = (build_file(header, prefix, day, customers), path.replace("DAY", &day.to_string()));
+            measure_phase(&label, Duration::ZERO, &|| import_file(hub, &path, &file, expected_state))?;
         }
     }
     Ok(())
+}
+
+/// Makes the bank the source of `hub`, and returns the first day that no statement has booked.
+fn start_bank_day(hub: &Client) -> Result<Date> {
+    let mut status: SourceStatus = hub.get("/v1/source", &[])?;
+    if status.from.is_none() {
+        let first_day = to_civil_date(read_wall_clock().get_date()) - BANK_DAY_COUNT.days();
+        status = hub.put("/v1/source", &json!({"source": "bank", "from": first_day}))?;
+    }
+    Ok(status.posted_through.context("the source bank has no posted day")?.tomorrow()?)
 }
 
 /// Times each command three times, with the `sinbrook` on the `PATH`.
@@ -272,8 +289,7 @@ fn repeat_request(duration: Duration, send_request: &dyn Fn() -> Result<u64>) ->
 }
 
 /// Returns a file whose rows go to each of `customers` in turn.
-fn build_file(header: &str, prefix: u128, customers: &[Trustline]) -> String {
-    let date = jiff::Timestamp::now().strftime("%F").to_string();
+fn build_file(header: &str, prefix: u128, date: Date, customers: &[Trustline]) -> String {
     let format_row = |(index, customer): (usize, &Trustline)| {
         format!("{},{prefix}-{index},{},{date}\n", customer.peer_name, Amount(100 + index as i64))
     };

@@ -6,11 +6,13 @@
 //! ```
 //!
 //! The first `ONLINE_COUNT` customers keep running, by default all. The others stop once their trustline is open, so
-//! their documents are queued. Each node has a loopback address of its own.
+//! their documents are queued. Each node has a loopback address of its own. During each import one more
+//! customer gets 50 invoices a second, whose latency counts from the scheduled send time.
 
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -26,6 +28,7 @@ use sinbrook_protocol::{Amount, Signer};
 const ITEM_COUNT: usize = 100_000;
 /// The customers that start at the same time.
 const GROUP_SIZE: usize = 50;
+const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// A node process, which is killed when this is dropped.
@@ -74,6 +77,30 @@ impl Node {
         let item = json!({"peer_key": peer_key, "address": address, "granted_limit": "1000000000", "accepted_limit": "1000000000"});
         let response: Value = self.client.post("/v1/trustlines/batch", &json!({"items": [item]}))?;
         Ok(response["items"][0]["trustline_id"].as_str().with_context(|| response.to_string())?.into())
+    }
+
+    fn is_open(&self, trustline_id: &str) -> bool {
+        let view = self.client.get::<Trustline>(&format!("/v1/trustlines/{trustline_id}"), &[]);
+        view.is_ok_and(|view| view.open && view.synced)
+    }
+
+    /// Posts invoices to `trustline_id` on a fixed schedule until `is_done`, and returns their sorted latencies.
+    fn post_probes(&self, trustline_id: &str, is_done: &AtomicBool) -> Result<Vec<Duration>> {
+        thread::scope(|scope| {
+            let (mut scheduled_at, mut probes) = (Instant::now(), Vec::new());
+            while !is_done.load(Ordering::Relaxed) {
+                let invoice =
+                    json!({"trustline_id": trustline_id, "number": read_wall_clock().0.to_string(), "amount": "1"});
+                probes.push(scope.spawn(move || {
+                    self.client.post::<Value>("/v1/invoices", &invoice).map(|_| scheduled_at.elapsed())
+                }));
+                scheduled_at += PROBE_INTERVAL;
+                thread::sleep(scheduled_at.saturating_duration_since(Instant::now()));
+            }
+            let mut latencies = probes.into_iter().map(|probe| probe.join().unwrap()).collect::<Result<Vec<_>, _>>()?;
+            latencies.sort();
+            Ok(latencies)
+        })
     }
 
     /// Returns the process's CPU time so far. A clock tick is 10 ms on Linux.
@@ -130,42 +157,54 @@ fn main() -> Result<()> {
             ids.push(customer.open_side(&hub, Some(&hub.address))?);
             customers.push(customer);
         }
-        let is_open = |id: &String| {
-            hub.client.get::<Trustline>(&format!("/v1/trustlines/{id}"), &[]).is_ok_and(|view| view.open && view.synced)
-        };
-        wait_until("the trustlines are open", || ids.iter().all(is_open))?;
+        wait_until("the trustlines are open", || ids.iter().all(|id| hub.is_open(id)))?;
         let stopped: Vec<_> =
             customers.drain(online_count.min(customers.len())..).map(|node| node.directory.clone()).collect();
         stopped.iter().try_for_each(fs::remove_dir_all)?;
     }
+    let prober = Node::launch(&root, "prober", customer_count + 1, port)?;
+    hub.open_side(&prober, None)?;
+    let probe_id = prober.open_side(&hub, Some(&hub.address))?;
+    wait_until("the trustline is open", || hub.is_open(&probe_id))?;
     println!("idle: {} MB resident, {} MB private", hub.read_memory("VmRSS")?, hub.read_memory("RssAnon")?);
-    let (path, today) = (root.join("open.csv"), to_civil_date(read_wall_clock().get_date()).to_string());
+    let path = root.join("open.csv");
     for (label, week, options) in
         [("preview", 0, &["--dry-run"][..]), ("first import", 0, &[]), ("repeat", 0, &[]), ("next week", 1, &[])]
     {
         let sum = write_export(&path, customer_count, week)?;
-        let mut command = build_command(&["import", "--complete", "--posted-through", &today], &hub.directory)?;
-        let old_cpu_seconds = hub.read_cpu_seconds()?;
-        let (started_at, mut import, mut private_memory) =
-            (Instant::now(), command.arg(&path).args(options).spawn()?, 0);
-        wait_until("the import ends", || {
-            private_memory = hub.read_memory("RssAnon").unwrap_or_default().max(private_memory);
-            import.try_wait().is_ok_and(|status| status.is_some())
-        })?;
-        ensure!(import.wait()?.success(), "the {label} fails");
-        let (seconds, peak_memory) = (started_at.elapsed().as_secs_f64(), hub.read_memory("VmHWM")?);
-        let cpu_seconds = hub.read_cpu_seconds()? - old_cpu_seconds;
-        println!(
-            "{label}: {seconds:.2} s, {cpu_seconds:.2} s of CPU, {private_memory} MB private, {peak_memory} MB resident at the peak so far"
-        );
+        println!("{label}: {}", measure_import(&hub, &path, options, &probe_id)?);
         if options.is_empty() && online_count >= customer_count {
             let sum_balances = || {
-                hub.client
-                    .list_all::<Trustline>("/v1/trustlines", &[])
-                    .map(|views| views.iter().map(|view| view.balance).sum())
+                let views = hub.client.list_all::<Trustline>("/v1/trustlines", &[("search", "customer")]);
+                views.map(|views| views.iter().map(|view| view.balance).sum())
             };
             wait_until("the balances equal the export", || sum_balances().is_ok_and(|balance: Amount| balance == sum))?;
         }
     }
     Ok(())
+}
+
+/// Imports `path` with `options` while the trustline `probe_id` gets other invoices, and describes the cost.
+fn measure_import(hub: &Node, path: &Path, options: &[&str], probe_id: &str) -> Result<String> {
+    let yesterday = to_civil_date(read_wall_clock().get_date()).yesterday()?.to_string();
+    let mut command = build_command(&["import", "--complete", "--posted-through", &yesterday], &hub.directory)?;
+    let (old_cpu_seconds, is_done) = (hub.read_cpu_seconds()?, AtomicBool::new(false));
+    let (started_at, mut import, mut private_memory) = (Instant::now(), command.arg(path).args(options).spawn()?, 0);
+    let (seconds, latencies) = thread::scope(|scope| {
+        let probes = scope.spawn(|| hub.post_probes(probe_id, &is_done));
+        let result = wait_until("the import ends", || {
+            private_memory = hub.read_memory("RssAnon").unwrap_or_default().max(private_memory);
+            import.try_wait().is_ok_and(|status| status.is_some())
+        });
+        let seconds = started_at.elapsed().as_secs_f64();
+        is_done.store(true, Ordering::Relaxed);
+        result.and(probes.join().unwrap()).map(|latencies| (seconds, latencies))
+    })?;
+    ensure!(import.wait()?.success(), "the import fails");
+    let (cpu_seconds, peak_memory) = (hub.read_cpu_seconds()? - old_cpu_seconds, hub.read_memory("VmHWM")?);
+    let [p50, p99, max] = [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100].as_millis());
+    Ok(format!(
+        "{seconds:.2} s, {cpu_seconds:.2} s of CPU, {private_memory} MB private, {peak_memory} MB resident at the peak \
+         so far; other invoices: p50 {p50} ms, p99 {p99} ms, max {max} ms"
+    ))
 }

@@ -7,6 +7,7 @@ use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::Exclusion;
+use thin_vec::ThinVec;
 use utoipa::ToSchema;
 
 use super::error::ImportError;
@@ -77,6 +78,7 @@ impl ItemExclusion {
 }
 
 /// A document as a file states it.
+// An import holds up to 200,000 of them, so a list that is mostly empty takes only a pointer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ImportItem {
     /// The line of a CSV file on which it starts.
@@ -93,14 +95,17 @@ pub struct ImportItem {
     /// The customer's name or account code.
     pub counterparty: String,
     /// The customer's other names and identifiers.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub counterparty_aliases: Vec<String>,
+    #[serde(default, skip_serializing_if = "ThinVec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub counterparty_aliases: ThinVec<String>,
     /// The names and identifiers of the seller, if the file has any.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub seller: Vec<String>,
+    #[serde(default, skip_serializing_if = "ThinVec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub seller: ThinVec<String>,
     /// Those of the firm that is to be paid, if it is not the seller.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub payee: Vec<String>,
+    #[serde(default, skip_serializing_if = "ThinVec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub payee: ThinVec<String>,
     /// The date on the document.
     #[schema(value_type = Option<String>, format = Date)]
     pub issue_date: Option<Date>,
@@ -114,7 +119,7 @@ pub struct ImportItem {
     pub exclusion: Option<Box<ItemExclusion>>,
     /// The numbers of the invoices that a credit note corrects, if it has several. The share of each is unknown.
     #[serde(skip)]
-    pub(super) shared_invoices: Vec<String>,
+    pub(super) shared_invoices: ThinVec<String>,
     /// The amount before payments and credits, if the file has it.
     #[serde(skip)]
     pub(super) total: Option<Amount>,
@@ -225,7 +230,7 @@ impl ImportItem {
     pub(super) fn set_references(&mut self, numbers: impl IntoIterator<Item = String>) {
         let mut keys = HashSet::new();
         self.shared_invoices = numbers.into_iter().filter(|number| keys.insert(get_number_key(number))).collect();
-        self.invoice = self.shared_invoices.pop_if(|_| keys.len() == 1);
+        self.invoice = if keys.len() == 1 { self.shared_invoices.pop() } else { None };
     }
 
     /// Returns the numbers of the invoices that it corrects.

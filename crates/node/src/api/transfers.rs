@@ -1,12 +1,11 @@
 //! The routes of bank statements, posted days and open transfers.
 
-use axum::body::Bytes;
-use axum::extract::rejection::BytesRejection;
-use axum::extract::{DefaultBodyLimit, State};
+use axum::body::Body;
+use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use sinbrook_books::import::bank::parse_statement;
-use sinbrook_books::import::{FormatOptions, MAX_FILE_BYTES, check_document_count};
+use sinbrook_books::import::{FormatOptions, check_document_count};
 use sinbrook_books::payments::{BankReport, Transfer};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -28,7 +27,6 @@ struct PostedThroughRequest {
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
     let router = OpenApiRouter::new().routes(routes!(post_bank_statement)).routes(routes!(post_bank_statements));
-    let router = router.layer(DefaultBodyLimit::max(MAX_FILE_BYTES));
     router.routes(routes!(list_transfers)).routes(routes!(post_resolution)).routes(routes!(put_posted_through))
 }
 
@@ -45,7 +43,7 @@ async fn post_bank_statement(
     Query(preview): Query<PreviewQuery>,
     Query(format): Query<FormatOptions>,
     Query(options): Query<BankOptions>,
-    body: Result<Bytes, BytesRejection>,
+    body: Body,
 ) -> Result<Response, ApiError> {
     let statement = parse_body(&state, body, format, |bytes, format| Ok(parse_statement(bytes, format)?)).await?;
     confirm_layouts(&state, &preview, vec![&statement.column_layout]).await?;
@@ -68,7 +66,7 @@ async fn post_bank_statements(
     Query(preview): Query<PreviewQuery>,
     Query(format): Query<FormatOptions>,
     Query(options): Query<BankOptions>,
-    body: Result<Bytes, BytesRejection>,
+    body: Body,
 ) -> Result<Response, ApiError> {
     let parse_all = move |bytes: &[u8], format: &FormatOptions| {
         let mut row_count = 0;

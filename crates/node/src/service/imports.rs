@@ -1,21 +1,37 @@
 //! Imports files of invoices and complete exports.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use sinbrook_books::import::plan::{DocumentResult, ImportContext, ImportOptions, ImportReport, plan_import};
 use sinbrook_books::import::{ImportError, ParsedFile, RowError};
 use sinbrook_books::report::exports::BookedExports;
 use sinbrook_protocol::node::DocumentState;
+use tokio::runtime::{Builder, Runtime};
 
 use super::{Service, ServiceError};
 use crate::calendar::read_wall_clock;
 use crate::contacts::Contacts;
 use crate::store::Reader;
 
-/// An import of this many rows takes more memory than an idle node.
-const LARGE_DOCUMENT_COUNT: usize = 10_000;
+/// Has the one thread that parses and plans all files. An allocator keeps freed memory for the thread that has used it, so
+/// on a pool each thread would end up with the memory of the largest import.
+static FILE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_current_thread();
+    builder.max_blocking_threads(1).thread_keep_alive(Duration::MAX).thread_name("files");
+    builder.build().expect("a runtime without drivers needs no resource")
+});
 
 impl Service {
+    /// Runs `task`, whose memory grows with the size of a file, after all earlier such tasks.
+    pub async fn run_file_task<T: Send + 'static>(
+        &self,
+        task: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, ServiceError> {
+        // A thread that this one starts would inherit its priority.
+        self.run_blocking(|| FILE_RUNTIME.spawn_blocking(task)).await?.await.map_err(ServiceError::internal)
+    }
+
     /// Imports `files` as one, or with `is_preview` only says what that would do. Returns the report of each.
     ///
     /// The documents are submitted to the end even if the caller stops waiting.
@@ -28,21 +44,21 @@ impl Service {
         let guard = self.start_plan().await;
         let context = self.read_import_context::<E>(&options).await?;
         let (old_source, has_answer) = (context.firm.source, options.collected_customers.is_some());
-        let is_large = files.iter().map(ParsedFile::count_documents).sum::<usize>() >= LARGE_DOCUMENT_COUNT;
-        let build_plan = move |ledger: &Reader| {
-            let mut plan = plan_import(&context, ledger, files, &options)?;
+        let data_directory = self.data_directory.clone();
+        let build_plan = move || -> Result<_, E> {
+            let ledger = Reader::open(&data_directory).map_err(ServiceError::from)?;
+            let mut plan = plan_import(&context, &ledger, files, &options)?;
             if !is_preview {
                 plan.check_confirmed(&options)?;
             }
             let confirmations = plan.list_confirmations();
             plan.build_reports();
-            drop(context);
-            release_free_memory(is_large);
             Ok((plan, confirmations))
         };
-        let (mut plan, confirmations) = self.read_ledger::<_, E>(build_plan).await?;
+        self.engine.flush().await;
+        let (mut plan, confirmations) = self.run_file_task(build_plan).await??;
         if is_preview {
-            return Ok(self.run_blocking(move || plan.into_reports(&[])).await?);
+            return Ok(self.run_file_task(move || plan.into_reports(&[])).await?);
         }
         let (service, source) = (self.clone(), plan.summary.source);
         let post_plan = async move {
@@ -57,12 +73,8 @@ impl Service {
             if source != old_source {
                 service.follow_source();
             }
-            let build_reports = move || {
-                let reports = plan.into_reports(&Vec::from_iter(results.into_iter().map(convert_result)));
-                release_free_memory(is_large);
-                reports
-            };
-            service.run_blocking(build_reports).await
+            let results = results.into_iter().map(convert_result);
+            service.run_file_task(move || plan.into_reports(&Vec::from_iter(results))).await
         };
         Ok(tokio::spawn(post_plan).await.map_err(ServiceError::internal)??)
     }
@@ -99,19 +111,4 @@ impl Service {
 
 fn convert_result(result: Result<DocumentState, ServiceError>) -> DocumentResult {
     result.map_err(|error| RowError::new(error.code.get_name(), error.message))
-}
-
-/// Returns freed memory to the system if `is_needed`. The GNU allocator would keep it for the thread that has used it,
-/// and the next step or import may run on another.
-fn release_free_memory(is_needed: bool) {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    {
-        #[expect(unsafe_code, reason = "the allocator has only a C interface")]
-        unsafe extern "C" {
-            safe fn malloc_trim(padding: usize) -> std::ffi::c_int;
-        }
-        is_needed.then(|| malloc_trim(0));
-    }
-    #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
-    let _ = is_needed;
 }

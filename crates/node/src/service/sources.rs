@@ -120,9 +120,8 @@ impl Service {
         // A queued statement would make the source books.
         let is_statement =
             |document: &Document| source != Source::Books && document.get_kind() == DocumentKind::Statement;
-        accounts.retain(|account| {
-            account.get_source().0 != source || account.queued_documents.iter().any(is_statement)
-        });
+        accounts
+            .retain(|account| account.get_source().0 != source || account.queued_documents.iter().any(is_statement));
         let documents: Vec<_> = accounts.iter().map(|account| (account.link, document.clone())).collect();
         let results = self.submit_plan(guard, documents).await?;
         if status.source == Source::Typed {

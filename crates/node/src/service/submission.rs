@@ -12,8 +12,8 @@ use tokio::sync::{OwnedMutexGuard, oneshot};
 use super::receipt::SubmittedDocument;
 use super::{Receipt, Service, ServiceError};
 
-/// The documents of a plan that enter the engine in one turn, which other invoices wait for. See `journal/import.md`.
-const CHUNK_DOCUMENT_COUNTS: RangeInclusive<usize> = 32..=512;
+/// The documents of a plan that enter the engine in one turn, which other invoices wait for. See `journal/import-speed.md`.
+const CHUNK_DOCUMENT_COUNTS: RangeInclusive<usize> = 32..=128;
 /// A plan has larger chunks than the smallest if it would need more than this many.
 const TARGET_CHUNK_COUNT: usize = 200;
 /// Leaves the engine and the disk to other invoices between two chunks.

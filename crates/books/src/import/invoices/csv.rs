@@ -10,7 +10,7 @@ use super::rows::{AmountScope, RowContent, RowReader};
 use crate::import::cells::CellReader;
 use crate::import::columns::ColumnMapping;
 use crate::import::dates::DateOrder;
-use crate::import::error::{ImportError, check_document_count};
+use crate::import::error::{ImportError, MAX_DOCUMENT_COUNT, check_document_count};
 use crate::import::field::Layout;
 use crate::import::item::{ImportItem, ItemKind, ItemStatus, ParsedFile};
 use crate::import::layout::ColumnLayout;
@@ -57,6 +57,7 @@ struct RowMerger<'a> {
 }
 
 pub(super) fn parse_csv(text: Cow<str>, mut mapping: ColumnMapping) -> Result<ParsedFile, ImportError> {
+    let row_count = text.bytes().filter(|byte| *byte == b'\n').count().min(MAX_DOCUMENT_COUNT) + 1;
     let table = mapping.find_table(text)?;
     let mut cells = CellReader::new(&table, &mapping)?;
     let layout = apply_known_layout(&mut cells, &mapping);
@@ -68,6 +69,7 @@ pub(super) fn parse_csv(text: Cow<str>, mut mapping: ColumnMapping) -> Result<Pa
     let transaction_column = table.get_header().list_columns().find(is_transaction_column);
     let has_paid_splits = layout == Layout::Sage && reader.amounts.shows_payments;
     let mut merger = RowMerger { file, transaction_column, has_paid_splits, ..RowMerger::default() };
+    merger.reserve_rows(row_count);
     for row in table.read_rows() {
         let row = row?;
         let content = reader.read_row(&row)?;
@@ -187,6 +189,14 @@ fn add_possible_lines(document: &mut ImportItem, possible_lines: Vec<Amount>) {
 }
 
 impl RowMerger<'_> {
+    /// Allocates each collection once. The copies that growth frees would take as much memory again.
+    fn reserve_rows(&mut self, row_count: usize) {
+        self.items.reserve_exact(row_count);
+        self.documents.reserve_exact(row_count);
+        self.indexes.reserve(row_count);
+        self.row_hashes.reserve(row_count);
+    }
+
     /// Adds `item` under a number that every file with its row gives it, so that its amount counts once.
     fn add_unnumbered_credit_note(&mut self, item: ImportItem) {
         let (amount, total) = (item.amount.abs(), item.total.map(Amount::abs));

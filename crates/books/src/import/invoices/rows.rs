@@ -323,10 +323,13 @@ impl<'a> RowReader<'a> {
                 .cells
                 .read_currency(row, self.amounts.get_main_field())
                 .or_else(|| self.headings.currency.clone()),
-            counterparty_aliases: Vec::from_iter(find_text(Field::AccountCode).filter(|code| *code != counterparty)),
+            counterparty_aliases: find_text(Field::AccountCode)
+                .into_iter()
+                .filter(|code| *code != counterparty)
+                .collect(),
             counterparty,
-            seller: Vec::from_iter(find_text(Field::Seller)),
-            payee: Vec::from_iter(find_text(Field::Payee)),
+            seller: find_text(Field::Seller).into_iter().collect(),
+            payee: find_text(Field::Payee).into_iter().collect(),
             issue_date: self.cells.read_date(row, Field::IssueDate)?,
             due_date: self.cells.read_date(row, Field::DueDate)?,
             invoice: find_text(Field::Invoice),

@@ -30,7 +30,8 @@ pub(super) fn describe_noted_customers(customer_count: usize) -> Option<String> 
 fn waits_for_answer(draft: &mut AccountDraft) -> bool {
     let side = draft.account.side;
     let changes_term = |draft: &mut AccountDraft, number: &str| {
-        let settings = draft.find_document(side, DocumentKind::Limit, number).map(|saved| saved.document.get_settings());
+        let settings =
+            draft.find_document(side, DocumentKind::Limit, number).map(|saved| saved.document.get_settings());
         settings.into_iter().flatten().any(|setting| matches!(setting, Setting::SetOffEnabled(_)))
     };
     if !changes_term(draft, NOTED_NUMBER) {
@@ -68,14 +69,23 @@ impl Planner<'_> {
 
     /// Switches set-offs off if the peer `is_collected`, or if one of its `rows` has a note and the owner has not answered.
     /// An answer that does not name the peer undoes the latter.
-    pub(super) fn plan_set_off_term(&self, draft: &mut AccountDraft, rows: &[Row], is_collected: bool, plan: &mut ImportPlan) {
+    pub(super) fn plan_set_off_term(
+        &self,
+        draft: &mut AccountDraft,
+        rows: &[Row],
+        is_collected: bool,
+        plan: &mut ImportPlan,
+    ) {
         let is_noted = |Row { item, side, .. }: &Row| {
-            item.has_note && (*side, item.kind, &item.status) == (FileSide::Receivables, ItemKind::Invoice, &ItemStatus::Open)
+            item.has_note
+                && (*side, item.kind, &item.status) == (FileSide::Receivables, ItemKind::Invoice, &ItemStatus::Open)
         };
         let is_enabled = draft.state.parties[draft.account.side].set_off.is_enabled;
         let is_waiting = !is_enabled && waits_for_answer(draft);
         let mut set_term = |number, is_enabled| {
-            draft.add_document(Document { number, body: DocumentBody::Amend(vec![Setting::SetOffEnabled(is_enabled)]) }).is_ok()
+            draft
+                .add_document(Document { number, body: DocumentBody::Amend(vec![Setting::SetOffEnabled(is_enabled)]) })
+                .is_ok()
         };
         if is_collected && (is_enabled || is_waiting) {
             set_term(self.format_unique_number("collected"), false);

@@ -25,9 +25,9 @@ impl Planner<'_> {
     pub(super) fn match_rows(&self, rows: &[Row]) -> Result<Vec<LinkResult>, ImportError> {
         let mut groups = BTreeMap::<_, Vec<usize>>::new();
         for (index, Row { item, .. }) in rows.iter().enumerate() {
-            groups.entry((&item.counterparty, &item.counterparty_aliases)).or_default().push(index);
+            groups.entry((&item.counterparty, &item.counterparty_aliases[..])).or_default().push(index);
         }
-        let find_link = |((name, aliases), indexes): ((&String, &Vec<String>), Vec<usize>)| {
+        let find_link = |((name, aliases), indexes): ((&String, &[String]), Vec<usize>)| {
             (self.counterparties.find_customer_link(name, aliases), indexes)
         };
         let groups: Vec<_> = groups.into_iter().map(find_link).collect();
@@ -158,7 +158,7 @@ impl Planner<'_> {
     fn find_former_name(&self, link: LinkId) -> Result<Option<String>, ImportError> {
         let account = self.get_account(link);
         let peer_side = account.side.get_opposite();
-        let first_name = self.read_draft(link, |draft| {
+        let first_name = self.read_stored_draft(link, |draft| {
             let numbers = draft.list_numbers(peer_side, DocumentKind::Open);
             let records =
                 numbers.iter().filter_map(|(number, _)| draft.find_document(peer_side, DocumentKind::Open, number));

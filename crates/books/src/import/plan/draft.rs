@@ -100,7 +100,7 @@ pub(super) struct AccountDraft<'a> {
 }
 
 impl<'a> AccountDraft<'a> {
-    /// Applies the queued documents of `account` to its stored `state`.
+    /// Starts at the stored `state` of `account`.
     pub fn new(account: &'a AccountView, state: TrustlineState, stored: &'a mut dyn AccountLog, now: Time) -> Self {
         let (documents, rows, copied_queues) = Default::default();
         let entry_count = state.head.entry_count;
@@ -111,15 +111,19 @@ impl<'a> AccountDraft<'a> {
                 .apply_operation(Side::Sequencer, EntryRules::Version3, Operation::Upgrade { version: RULES_VERSION })
                 .ok();
         }
-        // The documents that an older peer takes pass those that wait for its upgrade.
+        draft
+    }
+
+    /// Applies the outbox. The documents that an older peer takes pass those that wait for its upgrade.
+    pub fn apply_queued_documents(&mut self) {
+        let account = self.account;
         let (sendable, suspended): (Vec<_>, Vec<_>) = (account.queued_documents.iter())
             .partition(|document| document.body.get_ledger_version() <= account.ledger_version);
         for document in sendable.into_iter().chain(suspended) {
             // One that fails is in the log by now, or will be refused.
-            draft.apply_document(document.clone()).ok();
+            self.apply_document(document.clone()).ok();
         }
-        draft.history.adjusted_count = 0;
-        draft
+        self.history.adjusted_count = 0;
     }
 
     /// Returns whether the peer takes the documents of ledger version 7.
@@ -151,6 +155,11 @@ impl<'a> AccountDraft<'a> {
     /// Returns whether the log has `saved`, or only the outbox or the plan.
     pub fn get_state(&self, saved: &SavedDocument) -> ImportState {
         if saved.sequence <= self.history.entry_count { ImportState::AlreadySaved } else { ImportState::Queued }
+    }
+
+    /// Returns whether the entry `sequence` is the draft's last, and its document is still in the outbox.
+    pub fn is_last_queued(&self, sequence: u64) -> bool {
+        sequence > self.history.entry_count && sequence == self.state.head.entry_count
     }
 
     pub fn find_document(&mut self, issuer: Side, kind: DocumentKind, number: &str) -> Option<DocumentRecord> {

@@ -7,6 +7,7 @@
 mod collection;
 mod concerns;
 mod counterparties;
+mod documents;
 mod draft;
 mod identity;
 mod lists;
@@ -24,6 +25,7 @@ use sinbrook_protocol::ledger::{Document, DocumentBody, Rejection, Side, Source}
 use sinbrook_protocol::{Amount, LinkId};
 
 use self::counterparties::LinkResult;
+pub use self::documents::PlannedDocuments;
 use self::draft::{AccountDraft, DraftReader};
 use self::moved::MovedInvoices;
 pub use self::options::{ImportContext, ImportOptions};
@@ -124,7 +126,7 @@ pub fn plan_import(
 }
 
 fn list_rows(files: &[ParsedFile]) -> Vec<Row<'_>> {
-    let (mut rows, mut result_indexes) = (Vec::new(), 0..);
+    let (mut rows, mut result_indexes) = (Vec::with_capacity(files.iter().map(ParsedFile::count_documents).sum()), 0..);
     for file in files {
         let build_row =
             |item, result_index| Row { item, side: file.get_side(), is_e_invoice: file.is_e_invoice(), result_index };
@@ -235,6 +237,18 @@ impl<'a> Planner<'a> {
 
     /// Runs `inspect` on the trustline of `link` with its queued documents.
     fn read_draft<T>(&self, link: LinkId, inspect: impl FnOnce(&mut AccountDraft) -> T) -> Result<T, ImportError> {
+        self.read_stored_draft(link, |draft| {
+            draft.apply_queued_documents();
+            inspect(draft)
+        })
+    }
+
+    /// Runs `inspect` on the log of `link` alone.
+    fn read_stored_draft<T>(
+        &self,
+        link: LinkId,
+        inspect: impl FnOnce(&mut AccountDraft) -> T,
+    ) -> Result<T, ImportError> {
         let (mut inspect, mut result) = (Some(inspect), None);
         let visit = &mut |draft: &mut AccountDraft| result = inspect.take().map(|inspect| inspect(draft));
         let outcome = self.logs.visit_draft(self.get_account(link), self.context.now, visit);
@@ -289,7 +303,7 @@ impl<'a> Planner<'a> {
         }
         let is_changed = old_balance != draft.get_balance() || draft.get_adjusted_count() > 0;
         let indexes = plan.documents.len()..plan.documents.len() + draft.documents.len();
-        plan.documents.extend(draft.documents.drain(..).map(|document| (account.link, document)));
+        plan.documents.add_documents(account.link, &draft.documents);
         if is_changed || !rows.is_empty() || payable_amount.is_some() {
             plan.summary.accounts.push(AccountChange {
                 trustline_id: account.id,

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::ledger::{Document, DocumentState, Source};
+use sinbrook_protocol::ledger::{DocumentState, Source};
 use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 use utoipa::ToSchema;
 
+use super::documents::PlannedDocuments;
 use super::options::ImportOptions;
 use crate::import::{
     ColumnLayout, FileSide, ImportError, ImportItem, ImportState, Layout, ParsedFile, RowError, RowOutcome, SkippedItem,
@@ -161,7 +162,7 @@ impl RowResult {
 #[derive(Debug, Default)]
 pub struct ImportPlan {
     /// The documents, trustline by trustline, in the order in which each must get them.
-    pub documents: Vec<(LinkId, Document)>,
+    pub documents: PlannedDocuments,
     /// What concerns all files.
     pub summary: ImportSummary,
     pub(super) files: Vec<ParsedFile>,

@@ -149,9 +149,13 @@ impl Planner<'_> {
         let id = self.format_unique_number(&format!("{day_prefix}{content_hash}"));
         let parts = Statement::build_documents(&id, header, rows)?;
         let last_number = draft.list_prefixed_numbers(draft.account.side, DocumentKind::Statement, &day_prefix).pop();
-        let is_repeat = last_number.is_some_and(|(number, _)| {
+        let is_equal = |(number, _): &(String, u64)| {
             number.contains(&content_hash) && number.ends_with(&format!(" {0}/{0}", parts.len()))
-        });
+        };
+        let repeated_sequence = last_number.filter(is_equal).map(|(_, sequence)| sequence);
+        if repeated_sequence.is_some_and(|sequence| draft.is_last_queued(sequence)) {
+            return Ok(());
+        }
         let (document_count, old_summary) = (draft.documents.len(), draft.summarize(header.list));
         for part in parts {
             match draft.add_document(part.clone()) {
@@ -160,7 +164,7 @@ impl Planner<'_> {
                 result => drop(result?),
             }
         }
-        if is_repeat
+        if repeated_sequence.is_some()
             && document_count == 0
             && draft.account.has_caught_up
             && draft.summarize(header.list) == old_summary

@@ -152,7 +152,7 @@ impl Projection {
         // With NORMAL a commit does not sync. A power loss may undo the last ones, but cannot corrupt the file.
         connection.execute_batch(
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA journal_size_limit = 4194304;
-             PRAGMA cache_size = -32768;",
+             PRAGMA cache_size = -4096;",
         )?;
         Ok(connection)
     }

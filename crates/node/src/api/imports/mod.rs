@@ -2,11 +2,11 @@
 
 mod sources;
 
-use axum::body::Bytes;
-use axum::extract::rejection::BytesRejection;
-use axum::extract::{DefaultBodyLimit, State};
+use axum::body::Body;
+use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use futures_util::StreamExt;
 use serde::Deserialize;
 use sinbrook_books::import::plan::{ImportOptions, ImportReport};
 use sinbrook_books::import::{
@@ -48,7 +48,7 @@ impl RemovedQuery {
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
     let router = OpenApiRouter::new().routes(routes!(post_import)).routes(routes!(post_imports));
-    router.layer(DefaultBodyLimit::max(MAX_FILE_BYTES)).routes(routes!(get_layouts)).merge(sources::build_router())
+    router.routes(routes!(get_layouts)).merge(sources::build_router())
 }
 
 /// Import a CSV, UBL, CII, ZUGFeRD or Factur-X file
@@ -67,13 +67,13 @@ async fn post_import(
     Query(format): Query<FormatOptions>,
     Query(options): Query<ImportOptions>,
     Query(removed): Query<RemovedQuery>,
-    body: Result<Bytes, BytesRejection>,
+    body: Body,
 ) -> Result<Response, ApiError> {
     removed.check_unused()?;
     let file = parse_body(&state, body, format, |bytes, format| Ok(parse_file(bytes, format)?)).await?;
     let mut reports = state.service.import_files::<ApiError>(vec![file], options, preview.dry_run).await?;
     // A long report would hold up the thread that serves all requests.
-    Ok(state.service.run_blocking(move || Json(reports.pop()).into_response()).await?)
+    Ok(state.service.run_file_task(move || Json(reports.pop()).into_response()).await?)
 }
 
 /// Import several files as one
@@ -93,12 +93,12 @@ async fn post_imports(
     Query(format): Query<FormatOptions>,
     Query(options): Query<ImportOptions>,
     Query(removed): Query<RemovedQuery>,
-    body: Result<Bytes, BytesRejection>,
+    body: Body,
 ) -> Result<Response, ApiError> {
     removed.check_unused()?;
     let files = parse_body(&state, body, format, move |bytes, format| parse_files(bytes, &file_sizes, format)).await?;
     let items = state.service.import_files::<ApiError>(files, options, preview.dry_run).await?;
-    Ok(state.service.run_blocking(move || Json(Batch { items }).into_response()).await?)
+    Ok(state.service.run_file_task(move || Json(Batch { items }).into_response()).await?)
 }
 
 /// Get the confirmed layouts of CSV files
@@ -135,18 +135,28 @@ pub(super) async fn confirm_layouts(
 /// Runs `parse` on another thread, with the body, and `format` with the confirmed layouts and the node's currency.
 pub(super) async fn parse_body<T: Send + 'static>(
     state: &AppState,
-    body: Result<Bytes, BytesRejection>,
+    body: Body,
     mut format: FormatOptions,
     parse: impl FnOnce(&[u8], &FormatOptions) -> Result<T, ApiError> + Send + 'static,
 ) -> Result<T, ApiError> {
-    let body = body.map_err(|rejection| match rejection.status() {
-        StatusCode::PAYLOAD_TOO_LARGE => ImportError::TooLarge.into(),
-        _ => ApiError::bad_request(rejection.body_text()),
-    })?;
+    let body = read_body(body).await?;
     format.confirmed_layouts = state.contacts.get().confirmed_layouts.clone();
     format.default_currency = Some(state.config.currency.clone());
     format.own_name.clone_from(&state.config.name);
-    state.service.run_blocking(move || parse(&body, &format)).await?
+    state.service.run_file_task(move || parse(&body, &format)).await?
+}
+
+/// Reads `body` into one buffer. The extractor for bytes would keep all frames, and then copy them.
+async fn read_body(body: Body) -> Result<Vec<u8>, ApiError> {
+    let (mut frames, mut bytes) = (body.into_data_stream(), Vec::new());
+    while let Some(frame) = frames.next().await {
+        let data = frame.map_err(ApiError::bad_request)?;
+        if bytes.len() + data.len() > MAX_FILE_BYTES {
+            return Err(ImportError::TooLarge.into());
+        }
+        bytes.extend_from_slice(&data);
+    }
+    Ok(bytes)
 }
 
 fn parse_files(bytes: &[u8], sizes: &FileSizesQuery, format: &FormatOptions) -> Result<Vec<ParsedFile>, ApiError> {

@@ -105,7 +105,14 @@ impl Mill {
             today: get_date(10),
         };
         let logs = Vec::from(keys.map(build_log)).into();
-        let mut mill = Self { logs, firm, has_chosen_source: false, has_collection_answer: false, booked_sequences, event_count: 0 };
+        let mut mill = Self {
+            logs,
+            firm,
+            has_chosen_source: false,
+            has_collection_answer: false,
+            booked_sequences,
+            event_count: 0,
+        };
         for (index, peer_name) in PEER_NAMES.into_iter().enumerate() {
             for (side, name) in [(OWN_SIDE, "Mill"), (PEER_SIDE, peer_name)] {
                 let profile = Profile { name: name.into(), currency: "EUR".into(), ..Profile::default() };

@@ -119,7 +119,7 @@ fn run_import(mill: &mut Mill, files: &[String], query: &str, checks_prefixes: b
     }
     let is_repeated = checks_prefixes && mill.firm.source == Source::Books && query.contains("complete=true");
     let repeat = is_repeated.then(|| mill.plan_files(files, query).unwrap().documents);
-    assert_eq!(repeat.unwrap_or_default(), [], "a repeat issues documents");
+    assert_eq!(Vec::from_iter(repeat.unwrap_or_default()), [], "a repeat issues documents");
     let is_online = mill.logs.get_mut()[0].outbox.is_none();
     let nord = plan.summary.accounts.iter().find(|account| account.peer_name == "Nord" && is_online);
     assert!(nord.is_none_or(|account| account.new_balance == new_amounts[0][0]), "the preview differs: {nord:?}");
