@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::outbox::PendingDocument;
 use super::statements::{is_attestation, is_booking};
 use super::{Phase, Replica};
-use crate::{Document, DocumentBody, Effects, LedgerMessage, Setting, Side, Sides};
+use crate::{Document, DocumentBody, Effects, LedgerEffect, LedgerMessage, Setting, Side, Sides};
 
 /// What one end has queued that the other end's entries must follow.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,9 +126,16 @@ impl Replica {
         }
     }
 
-    /// Completes [`LedgerEffect::SendHello`](crate::LedgerEffect::SendHello). Returns `false` if the follower needs the
-    /// sequencer's versions first. [`Self::report_precedence`] then sends its head.
+    /// Completes [`LedgerEffect::SendHello`]. Returns `false` if the follower needs the sequencer's versions first.
+    /// [`Self::report_precedence`] then sends its head.
     pub fn send_precedence_and_hello(&mut self, effects: &mut dyn Effects) -> bool {
+        // Entries of the recovery record can arrive during either wait. A head counts as their acknowledgement.
+        if !self.is_durable() {
+            self.precedence.is_hello_delayed = false;
+            effects.require_sync();
+            effects.emit_when_durable(LedgerEffect::SendHello(self.connection));
+            return true;
+        }
         let may_have_report =
             !self.record.state.has_version_7_rules() || self.build_precedence() != Precedence::default();
         self.precedence.is_hello_delayed = may_have_report && !self.precedence.has_version;
