@@ -231,3 +231,28 @@ fn documents_do_not_wait_for_an_unlocked_reservation() {
     }
     assert!(ring.find_reservation(2).is_some());
 }
+
+/// The excess is a signed claim that enters the balance once the limit has room.
+#[test]
+#[should_panic(expected = "bug 5203")]
+fn late_commit_on_paid_debt_changes_no_net_balance() {
+    let (mut ring, secret) = start_attack();
+    let ([creditor, debtor], now) = ([2, 3].map(|position| ring.get_firm(position)), ring.simulation.get_time());
+    ring.simulation.switch_clearing(false);
+    send_signal(&mut ring, now, [0, 1], secret.get_lift_id(), Signal::Cancel);
+    ring.simulation.run_for(3 * SECOND);
+    for (firm, peer, body) in [
+        (debtor, creditor, DocumentBody::Amend(vec![Setting::GrantedLimit(Amount::ZERO)])),
+        (creditor, debtor, DocumentBody::Payment { amount: DEBT, invoices: Vec::new(), announcement: None }),
+    ] {
+        assert_eq!(ring.simulation.post_document(firm, peer, Document { number: "1".into(), body }), SAVED);
+    }
+    let earlier_net_debts = list_net_debts(&ring);
+    let commit = Signal::Decided(Verdict::Commit(secret), None);
+    send_signal(&mut ring, now, [0, HOP_COUNT - 1], secret.get_lift_id(), commit);
+    ring.simulation.run_for(SECOND);
+    let view = ring.simulation.get_view(creditor, debtor);
+    assert_eq!(view.record.state.get_debt(view.side) + view.record.state.get_over_limit_amount(view.side), DEBT);
+    assert!(ring.simulation.summarize_logs().iter().all(|summary| summary.violations.is_empty()));
+    assert_eq!(list_net_debts(&ring), earlier_net_debts, "bug 5203: the claim of node 3 is outside its balance");
+}
