@@ -48,7 +48,8 @@ too, which is simpler than comparing with a limit that earlier queued changes ma
 ## Time
 
 Loop detection wants both ends to see the same debts at the same point of the log. So an expiry reaches it through a `set_off` entry, which is
-proposed only if the liftable amounts change. Only the end of restores follows each end's own clock.
+proposed only if the liftable amounts change. Only the end of restores follows each end's own clock. At first that end did not tell the other, and with
+clocks an hour apart the two planned with different bounds and did not fall silent.
 
 A daily closing entry on every trustline would have added 300,000 entries a day to the full network. It was not built: booking times never decrease,
 so any later entry closes a day, and for an idle trustline a synced connection after the day's end proves the same.
@@ -79,5 +80,7 @@ Real processes on three cores of a shared machine, three runs each. 0.4.0 is a r
 | Peak memory of a hub that fetches 400,000 entries from 200 peers, without a recovery record | 183 to 211 MB | Streaming alone | 232 to 259 MB |
 | | | In restored mode, no reads while 8,192 writes wait | 69 to 74 MB |
 
-The hub took 10 to 13 s with 0.4.0, and 18 to 30 s with either new build. That was not analysed; it includes any wait for the holders of a record.
+The hub took 10 to 13 s with 0.4.0, and 18 to 30 s with either new build. The guess that the build explains this was wrong. With an optimized build and no
+debug assertions, three alternating runs gave 19.6 to 22.8 s against 7.4 to 11.2 s, at 10 to 17 s of CPU against 10 to 16 s. In the first 10 s it fetches
+nothing, because a restored node waits that long for holders of a record, and this hub had none.
 With a record, its logs come from the holders instead, and the peak was 247 to 269 MB.
