@@ -71,6 +71,9 @@ lift's expected duration should save about two thirds. I did not try it.
 | A batch starts 250 ms after its first document | 1 of 13 campaign seeds that had missed P5 still does | They were chosen for missing it, so any change of timing cures some |
 | The surcharge on slow links | The histories of bug 545 and of seed 2114 fall silent | Both plan for over 10 minutes |
 
+One bug appeared only without the gate. On a ring of 300 firms, walks carried a dead end of the unfinished plan around the ring as fast as the reports that reopened it, so no
+walk ever closed the loop. A walk now waits two hops at a node that a backtrack has just made a dead end.
+
 ## Liars
 
 - **False batches** keep small amounts waiting for good. I first ended each node's wait 400 s after its own last document. At the real rates most nodes see one

@@ -85,6 +85,11 @@ impl Search {
         // Each node closes a receivable only before it closes a payable, so the links of a loop cannot close each other.
         if self.links.find_closed_payable().is_none() {
             self.links.update_state(&context.planner, link, |state| state.is_receivable_closed = true);
+            // A false dead end that spread as fast as its reopening would go around a long loop forever.
+            if self.links.is_dead_end() {
+                self.pause_end =
+                    self.pause_end.max(context.now + context.congestion.get_hop_time() * BACKTRACK_DELAY_HOPS);
+            }
         }
         self.dead_ends.add_link(context, link, context.now);
         self.resume_walk(context, link, visit_id);
