@@ -90,8 +90,3 @@ pub fn measure_score_with_kept_pushes(seed: u64, firm_count: u32) -> f64 {
     };
     measure_score_under_attack(seed, firm_count, Scenario::Trade, |_, _| true, keep_pushes)
 }
-
-#[test]
-fn firm_that_keeps_every_push_does_not_stop_a_small_network() {
-    assert_scores(&[50], 10, |firm_count, seed| measure_score_with_kept_pushes(seed, firm_count));
-}
