@@ -1,6 +1,6 @@
 # The retry of a saved payment is listed as refused
 
-**Status:** partly fixed (see the cost)
+**Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed (see the cost)
 
 **Found by:** clients (a model)
 

@@ -1,6 +1,6 @@
 # 150: A journal lacks an invoice that was in flight on a trustline that was being reopened
 
-- **Status:** open. It is a rest of [701](701.md).
+- **Status:** ended by [numbered exports](../provisional-reports.md). In release 0.4.0: open. It is a rest of [701](701.md).
 - **Found by:** an independent test of the core on real processes, by a model.
 - **Symptom:** The sequencer reopens a closed and settled trustline, posts an invoice, and fails before either is delivered. The follower's journal of that day is accepted
   without a warning, and the invoice is only in a repeat of that day.

@@ -1,6 +1,6 @@
 # 2101: An invoice without a total is posted net of a deposit that other money hides
 
-- **Status:** partly fixed. It is open for credit that is dated before the invoice, and for rows without a date, unless the text of its bank row names
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed. It is open for credit that is dated before the invoice, and for rows without a date, unless the text of its bank row names
   the invoice (2172).
 - **Found by:** the model test of payments and imports, written by a model (seed: 311604).
 - **Symptom:** A payment of 200 that names no invoice lowers the oldest one. An export without totals shows that one as paid by money

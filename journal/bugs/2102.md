@@ -1,6 +1,6 @@
 # 2102: Fresh seeds of the model test fail
 
-- **Status:** partly fixed. It stands for all failing seeds that have no row of their own.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed. It stands for all failing seeds that have no row of their own.
 - **Found by:** the [model test](../payment-model.md) of payments and imports, written by a model.
 - **Symptom:** Three runs on fresh seeds, with the exclusions of 243 and 378. No plain history raised a question. The model had
   corrections between the first two runs, so a part of the change is not the product's.

@@ -1,6 +1,6 @@
 # 2111: `returned` restores nothing for an earlier dismissed credit that nothing shows to be deducted
 
-- **Status:** open.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: open.
 - **Found by:** a model, while it fixed [2110](2110.md), and the [model test](../payment-model.md) (seeds: 807726, 900541, 902428, 903002).
 - **Symptom:** An import has deducted a credit, which is dismissed before its return is imported. `returned` leaves the debt too low in two cases:
   the credit names no invoice and no export has had totals, or the deduction is known and the return precedes the import of an older

@@ -1,6 +1,6 @@
 # 2114: After a return that is restored by hand, an export holds owed debt
 
-- **Status:** open. The balance is right.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: open. The balance is right.
 - **Found by:** the [model test](../payment-model.md) of payments and imports, written by a model (seed 807341).
 - **Symptom:** The owner dismisses a return and issues an invoice for it. After another payment of the original invoice, each export holds a part of
   that, also with `--release`, until the hold is released by hand.

@@ -1,6 +1,6 @@
 # 2115: `--release` does not end the hold of a receipt on the return of an unapplied payment
 
-- **Status:** open. The balance is right.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: open. The balance is right.
 - **Found by:** the [model test](../payment-model.md) of payments and imports, written by a model (seed 801577).
 - **Symptom:** A payment that has paid no invoice is returned, and a day book has a receipt for an invoice that is never posted. That receipt holds the
   invoice `return …`, so the payment does not cancel it. An import with only `--release` keeps the hold.

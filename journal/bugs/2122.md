@@ -1,6 +1,6 @@
 # 2122: An announcement without invoices stays held after a row that is its money
 
-- **Status:** open. No safe fix exists without a question for an ordinary payment.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: open. No safe fix exists without a question for an ordinary payment.
 - **Found by:** the tenth independent test of payments and imports, by a model.
 - **Symptom:** Invoices are 1,000 and 600. The customer announces 600 without invoices, which holds the first, and pays 600 with the number
   of the second. The row is booked and the balance is right, but 600 stay held, and `attention` lists the announcement.

@@ -1,6 +1,6 @@
 # 2123: An export that omits an invoice with credit holds the invoice that this has paid
 
-- **Status:** partly fixed: the hold remains. It is a cost of the fix of [282](282.md), which stays because that bug made paid debt clearable.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed: the hold remains. It is a cost of the fix of [282](282.md), which stays because that bug made paid debt clearable.
 - **Found by:** random months in the tenth independent test of payments and imports, by a model.
 - **Symptom:** A payment without invoices lies on two invoices, and an export shows that it has paid a third. A later export lists only one
   of the two. The third is held although the balance is right, and the printed command recorded the payment again. It also occurs if

@@ -1,6 +1,6 @@
 # 2141: An open bank credit overlapped an announcement without invoices
 
-- **Status:** partly fixed: see the open case below.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed: see the open case below.
 - **Found by:** the model test of payments and imports, written by a model (seed 804651).
 - **Symptom:** An announcement of 600 without invoices holds the oldest invoice of 1,200. A bank credit of 1,270 names that invoice and
   stays open. Only 1,270 of 1,800 are held, although 1,870 are paid.

@@ -1,6 +1,6 @@
 # 2142: A larger credit without a date ended the hold of other money
 
-- **Status:** partly fixed: see the open case below.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed: see the open case below.
 - **Found by:** the model test of payments and imports, written by a model (seed 800382).
 - **Symptom:** An export holds 130 of 1,200. A credit note of 200 without a date names the invoice, and ends the hold.
 - **Cause:** The rule of [295](295.md) needs no date, but only dated credits reached it.

@@ -1,6 +1,6 @@
 # 2144: A payment without invoices hid a receipt that it did not record
 
-- **Status:** partly fixed: see the open case below.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed: see the open case below.
 - **Found by:** the model test of payments and imports, written by a model (seed 801868).
 - **Symptom:** The node has a payment of 1,000 that names no invoice. A day book has a receipt of 200, and nothing is held. The next
   day book has the receipt of 1,000, so 200 of paid debt stay clearable.

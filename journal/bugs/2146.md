@@ -1,6 +1,6 @@
 # 2146: A credit note that replaced a returned payment raised a new invoice
 
-- **Status:** partly fixed: see the open case below. It is fixed if a statement has shown the payment of the new invoice. Without that row, the same
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed: see the open case below. It is fixed if a statement has shown the payment of the new invoice. Without that row, the same
   files fit the node's reading.
 - **Found by:** the model test of payments and imports, written by a model (seed 807201).
 - **Symptom:** A payment of 200 is returned, and a credit note of 200 cancels that debt. The return is not decided yet, so the node has the credit

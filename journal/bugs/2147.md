@@ -1,6 +1,6 @@
 # 2147: Several announcements that were paid in full held other invoices
 
-- **Status:** partly fixed: see the open case below. It was a regression of the second fix of [267](267.md).
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed: see the open case below. It was a regression of the second fix of [267](267.md).
 - **Found by:** the tenth independent test of payments and imports, by a model.
 - **Symptom:** 400 and 400 are announced without invoices, and recorded as 500 and 300. 800 of another invoice stay held. The same happens
   after one payment of 795 for 500 and 300, and beside a released announcement. An open credit of 800 for 500 and 300 held 1,600.

@@ -1,6 +1,6 @@
 # 2148: An older export posted a paid invoice for credit on a held invoice
 
-- **Status:** partly fixed: see the open case below.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed: see the open case below.
 - **Found by:** seed 902203 of the [model test](../payment-model.md), written by a model.
 - **Symptom:** A payment of 470 names nothing, and lies on an invoice of 1,000. An export shows that invoice as paid, and its remainder of 530
   is held. An older export then shows it as open, and an unknown invoice of 400 as paid. That was posted, and was clearable although nothing was owed.

@@ -1,6 +1,6 @@
 # 2149: A restore takes a second hold of one credit for a lost credit
 
-- **Status:** open. It is the cost of the fix of [662](662.md), and errs toward a hold.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: open. It is the cost of the fix of [662](662.md), and errs toward a hold.
 - **Found by:** seeds 901431, 901554, 902143 and 903708 of the [model test](../payment-model.md), written by a model.
 - **Symptom:** After a restore, all statements are imported again and all transfers are decided. Owed debt stays held until the owner releases
   that hold. An import with `--release` does not end it.

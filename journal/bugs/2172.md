@@ -1,6 +1,6 @@
 # 2172: An invoice is posted net of a recorded payment whose text names it
 
-- **Status:** partly fixed: see the open case below. It is fixed by a question.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed: see the open case below. It is fixed by a question.
 - **Found by:** the [model test](../payment-model.md) of payments and imports, written by a model (seeds: 801756, 802886, 804514,
   809487).
 - **Symptom:** A credit names an invoice that the node lacks. The owner records it, and it lowers another invoice, which other money

@@ -1,6 +1,6 @@
 # 2174: An invoice is posted net of recorded credit and an open credit together
 
-- **Status:** partly fixed: see the open case below. It is fixed by a question.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed: see the open case below. It is fixed by a question.
 - **Found by:** the [model test](../payment-model.md) of payments and imports, written by a model (seeds: 802279, 802473, 806797, and 901557 for the open case).
 - **Symptom:** A payment of 200 that names no invoice lies on one that another 200 has paid, so the export agrees with the node there.
   A new invoice is reduced by 330: that payment, and an open credit of 130. It is posted net of both, and the debt is 200 too low once

@@ -1,6 +1,6 @@
 # 2176: A customer's credit does not hold another customer's invoice that it names
 
-- **Status:** partly fixed: see the open case below.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed: see the open case below.
 - **Found by:** the ninth independent test of payments and imports, by a model.
 - **Symptom:** A customer pays its own invoice and that of another customer in one transfer. The other invoice is neither listed nor
   held, and is set off. That happens if the own invoice is partly set off, or if the text is `Invoices 1041 1042`, `INV-1041/INV-1042`

@@ -1,6 +1,6 @@
 # 2177: A refund of several recent payments is skipped
 
-- **Status:** partly fixed: see the open case below.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed: see the open case below.
 - **Found by:** the ninth independent test of payments and imports, by a model.
 - **Symptom:** A customer pays two invoices twice, and one debit of 250 refunds both. It is skipped, and the debt stays 250 too low. So
   is a refund whose text has only a word such as `Overpayment`.

@@ -1,6 +1,6 @@
 # 2180: An unexported set-off makes a new invoice without a total unclear, also with `--complete --release`
 
-- **Status:** partly fixed. Without options the import still asks. It is a regression of the fix of [2173](2173.md).
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed. Without options the import still asks. It is a regression of the fix of [2173](2173.md).
 - **Found by:** the tenth independent test of imported files, by a model.
 - **Symptom:** A set-off of 200 that was never exported and a payment of 300 that names nothing close an invoice of 500. Open items without
   totals omit it, and have a new invoice from before that payment. That is refused, and the message names no remedy that works.

@@ -1,6 +1,6 @@
 # 2184: A returned direct debit is refused because of an equal payment to that customer
 
-- **Status:** open. It errs toward too little debt. It is a regression of the fix of [2118](2118.md).
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: open. It errs toward too little debt. It is a regression of the fix of [2118](2118.md).
 - **Found by:** the tenth independent test of bank statements, by a model.
 - **Symptom:** A direct debit of 500 is returned a day after this firm has paid that customer's invoice of 500. `returned` is refused. An
   invoice by hand, as advised, is held by the next complete export.

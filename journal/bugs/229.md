@@ -1,6 +1,6 @@
 # A receipt that release 0.3.0 had held was held again
 
-**Status:** partly fixed. An undated receipt is still held twice, and so are receipts that the earlier hold only partly covers.
+**Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed. An undated receipt is still held twice, and so are receipts that the earlier hold only partly covers.
 
 **Found by:** the second independent test of payments and imports (a model).
 

@@ -1,6 +1,6 @@
 # 237: A later payment ended an import's hold
 
-- **Status:** partly fixed. Open for credits without a date, as the command that an import prints has none, and for those within 5 days of the import.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed. Open for credits without a date, as the command that an import prints has none, and for those within 5 days of the import.
 - **Found by:** the fourth independent test of payments and imports, by a model.
 - **Symptom:** An export showed 400 of 1,000 as credited. A payment of 588 a week later ended that hold, and 412 was set off.
 - **Cause:** Every credit that named the invoice lowered the hold.

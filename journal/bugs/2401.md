@@ -1,6 +1,6 @@
 # 2401: A credit note that equals the deduction stays held after a set-off of its invoice
 
-- **Status:** partly fixed. It is a regression of the fix of [379](379.md), which stays, because that bug set off debt that was not owed.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed. It is a regression of the fix of [379](379.md), which stays, because that bug set off debt that was not owed.
 - **Found by:** a model that tested the fix of 379 on real nodes.
 - **Symptom:** An invoice of 1,000 is posted as 800, and its credit note of 200 is imported next and held. 300 is set off and 500 is paid.
   200 of later invoices stayed held until `--release`.

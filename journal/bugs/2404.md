@@ -1,6 +1,6 @@
 # 2404: Any sufficient deduction counted as the credit notes that preceded an invoice
 
-- **Status:** partly fixed: see the open case below.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed: see the open case below.
 - **Found by:** a model, while it fixed [2402](2402.md).
 - **Symptom:** Two credit notes of 100 were refused in separate imports, because their invoice of 500 was not posted. An export with 400 open
   then made all 400 clearable. So did an export that had deducted a payment of 300, and not the credit note. An invoice that was issued by hand

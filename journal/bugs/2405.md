@@ -1,6 +1,6 @@
 # 2405: A part payment of several invoices left a hold that no import ended
 
-- **Status:** partly fixed: see the open case below. It is fixed, unless one of the invoices has restored debt, or the files have none of the payment
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed: see the open case below. It is fixed, unless one of the invoices has restored debt, or the files have none of the payment
   on an invoice that the ledger has paid with it. Those may as well lack the payment, and have another one of its amount. It was a part of
   [243](243.md).
 - **Found by:** the model test of payments and imports, written by a model.

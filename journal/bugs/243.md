@@ -1,6 +1,6 @@
 # 243: A payment without invoices never ended the hold of the invoice that it had paid
 
-- **Status:** partly fixed. After a discount the hold stays, and other money of an equal amount is not held.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed. After a discount the hold stays, and other money of an equal amount is not held.
 - **Found by:** the model test of payments and imports, written by a model. The fourth independent test found the same with a
   payment run.
 - **Symptom:** The node had the payment on the oldest invoice or unapplied, and the export showed another one as paid. That stayed

@@ -1,6 +1,6 @@
 # 253: An allocated receipt was dropped although the file lacked its invoice
 
-- **Status:** partly fixed.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed.
 - **Found by:** the fifth independent test of payments and imports, by a model.
 - **Symptom:** The audit trail of a period had a receipt of 1,000 for an invoice of the period before. That invoice was set off.
 - **Cause:** An allocated receipt was assumed to show in an invoice of the same file. The first fix compared only the totals, so a

@@ -1,6 +1,6 @@
 # 255: A receipt that quoted a set-off notice was skipped
 
-- **Status:** partly fixed.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed.
 - **Found by:** the fifth independent test of payments and imports, by a model.
 - **Symptom:** A cheque of 700 with the number of a notice of 300 was taken for the notice, and 700 was set off.
 - **Cause:** No amount was compared, and then only those of one file.

@@ -1,6 +1,6 @@
 # 267: A credit note shrinks an announcement without invoices
 
-- **Status:** partly fixed: see the open cases below.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed: see the open cases below.
 - **Found by:** the model test of payments and imports, written by a model (seeds: 201896, 801377, 807524).
 - **Symptom:** An announcement of 400 without invoices holds the oldest invoice. A credit note of 200 lowers that invoice. Only
   200 stay held, although another invoice has 400 open. A payment of another amount had the same effect.

@@ -1,6 +1,6 @@
 # 276: Debt that an export has and the node lacks is not reported
 
-- **Status:** partly fixed. The import reports it, and a marked refund of a payment (3205) or a credit note is booked after a decision. An unmarked
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed. The import reports it, and a marked refund of a payment (3205) or a credit note is booked after a decision. An unmarked
   one is open.
 - **Found by:** an independent test of payments and imports, by a model.
 - **Symptom:** An overpayment of 100 has lowered another invoice, and is refunded. The bank's debit is skipped. The export shows that

@@ -1,6 +1,6 @@
 # 295: A larger payment from before an import ended the hold of other money
 
-- **Status:** partly fixed: see the open cases below. It is fixed for a payment that names one invoice. For one that names several, the date still
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed: see the open cases below. It is fixed for a payment that names one invoice. For one that names several, the date still
   decides, because an accounting program may divide it in another way than the ledger.
 - **Found by:** the model test of payments and imports, written by a model (seeds: 300228).
 - **Symptom:** An export that is two days old holds 200 of 1,000. A payment of 500 from the day of the import ends the hold.

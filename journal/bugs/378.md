@@ -1,6 +1,6 @@
 # After an import without totals, deducted money without a date is booked
 
-- **Status:** partly fixed. It remains from the sixth day after the import.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed. It remains from the sixth day after the import.
 - **Found by:** a model, while it fixed [301](301.md).
 - **Symptom:** An invoice is posted with its open amount from a file without totals. The deducted payment is then announced late
   and confirmed, or typed without a date and equals the open amount. It is booked again.

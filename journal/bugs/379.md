@@ -1,6 +1,6 @@
 # An earlier credit note that only equals a deduction was skipped
 
-- **Status:** partly fixed. It is still skipped if it comes in one request with its invoice's first import. That is how an export
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed. It is still skipped if it comes in one request with its invoice's first import. That is how an export
   and its e-invoices are ordinarily imported, and a hold there would follow each such credit note.
 - **Found by:** a model, while it fixed [327](327.md).
 - **Symptom:** An invoice of 1,000 is imported as 600 after a payment of 400. A credit note of 400 for it, which is dated before

@@ -1,6 +1,6 @@
 # 381: A refused credit note stays held if it is issued under another number
 
-- **Status:** open. It is a regression that holds owed debt. The printed command no longer leads to it.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: open. It is a regression that holds owed debt. The printed command no longer leads to it.
 - **Found by:** the fifth independent test of payments and imports, by a model.
 - **Symptom:** The import printed `credit-note NUMBER`. With any other number than the one in the row's message, the hold stays
   until `--release`.

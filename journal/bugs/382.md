@@ -1,6 +1,6 @@
 # 382: A receipt for an invoice that is never posted holds later invoices
 
-- **Status:** open. It is a regression of [239](239.md) that holds owed debt.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: open. It is a regression of [239](239.md) that holds owed debt.
 - **Found by:** the fifth independent test of payments and imports, by a model.
 - **Symptom:** A day book has a receipt whose invoice precedes the node, or which a later export shows as paid. It holds the next
   invoices until `--release`, and the printed payment would erase owed debt.

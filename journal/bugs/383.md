@@ -1,6 +1,6 @@
 # 383: An overpayment after an unexported set-off is held on another invoice
 
-- **Status:** open. It is a regression that holds owed debt.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: open. It is a regression that holds owed debt.
 - **Found by:** the fifth independent test of payments and imports, by a model.
 - **Symptom:** 300 of an invoice is set off and booked by hand, and the customer pays all of it. The program applies the 300 to
   another invoice than the node, and the import holds that one.

@@ -1,6 +1,6 @@
 # 384: A credit note that was refused before an upgrade is held twice
 
-- **Status:** open. It holds owed debt.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: open. It holds owed debt.
 - **Found by:** the fifth independent test of payments and imports, by a model.
 - **Symptom:** A repeat of the file after the upgrade from commit 36c208b doubles the hold, until the credit note is issued.
 - **Cause:** The earlier hold has no note that says what it is for.

@@ -1,6 +1,6 @@
 # 4103: `returned` restores nothing for a dismissed credit whose question has named another deduction
 
-- **Status:** open.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: open.
 - **Found by:** the [model test](../payment-model.md) of payments and imports, written by a model (seed 902293).
 - **Symptom:** A credit of 300 that names no invoice is listed as a possible part of one invoice's deduction. A later export posts another invoice net of it,
   so the owner dismisses it. Its return is confirmed, and the debt stays 300 too low. The debit's message has no advice, and a later export is refused as a conflict.

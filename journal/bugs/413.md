@@ -1,6 +1,6 @@
 # A statement's memory follows the earlier rows
 
-**Status:** open.
+**Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: open.
 
 **Found by:** journal (a model).
 

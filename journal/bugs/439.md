@@ -1,6 +1,6 @@
 # 439: An e-invoice whose note said that it was paid was posted
 
-- **Status:** partly fixed. Wording that the phrases lack still passes: 24 of 40 new notes in unusual words did, against 34 with 9b7804b.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed. Wording that the phrases lack still passes: 24 of 40 new notes in unusual words did, against 34 with 9b7804b.
 - **Found by:** the fourth independent test of payments and imports, by a model.
 - **Symptom:** `Paid by credit card, thank you` and `Der Betrag wurde per PayPal bezahlt.` were posted and set off.
 - **Cause:** Only 15 phrases counted, since a bare `paid` also stands in general terms. Any `not`, `be`, `if` or `or` in the

@@ -1,6 +1,6 @@
 # 447: Ordinary terms stopped an e-invoice
 
-- **Status:** partly fixed. It was a regression of the fix of 439. Of 40 new terms, 2 still stop, against 4 with
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed. It was a regression of the fix of 439. Of 40 new terms, 2 still stop, against 4 with
   9b7804b and none with 992c475. See [notes and terms](../notes-and-terms.md).
 - **Found by:** the fifth independent test of the file readers, by a model.
 - **Symptom:** `Do not pay into any other account` and `Invoices paid late will be charged interest` stopped each invoice of

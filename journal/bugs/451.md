@@ -1,6 +1,6 @@
 # 451: A receipt with an empty paid amount holds debt
 
-- **Status:** open. It is a regression of the fix of 438, which stays because that bug set off money that was not owed.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: open. It is a regression of the fix of 438, which stays because that bug set off money that was not owed.
 - **Found by:** the fifth independent test of the file readers, by a model.
 - **Symptom:** A payment with an empty `Amount Paid`, beside `Paid = No` or in Sage's layout, counts as unapplied although an
   invoice shows that amount as paid. The invoice is refused or held.

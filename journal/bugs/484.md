@@ -1,6 +1,6 @@
 # 484: The e-invoice of a paid invoice was posted after a complete export that omits it
 
-- **Status:** partly fixed: see the open case below. It is fixed for an e-invoice that is dated before the export's latest invoice.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed: see the open case below. It is fixed for an e-invoice that is dated before the export's latest invoice.
 - **Found by:** a model that tested imports on real nodes.
 - **Symptom:** A complete export has only an invoice of day 18. The e-invoice of day 0, which is paid, was posted by the next command, and
   500 was set off. One command with both files refused it.

@@ -1,6 +1,6 @@
 # 489: An unallocated credit note that equals a deduction is dropped after a later export
 
-- **Status:** open. It is a further case of [379](379.md).
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: open. It is a further case of [379](379.md).
 - **Found by:** a model that tested imports on real nodes.
 - **Symptom:** An invoice of 1,000 is posted as 800 after a cheque of 200. A further credit note of 200 names it, and is held. The accounting
   program leaves that unallocated, and the next export lists only invoices, with 800 open. The hold ends, and 800 is clearable instead of 600

@@ -1,6 +1,6 @@
 # 490: A credit note that precedes its invoice and names it in another form holds nothing
 
-- **Status:** fixed for imported invoices. One that is issued without a file is still matched only by its exact number.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: fixed for imported invoices. One that is issued without a file is still matched only by its exact number.
 - **Found by:** a model, while it fixed [481](481.md).
 - **Symptom:** A credit note of 100 for `101` is refused, because the trustline has no such invoice. A later command posts `INV-101` of 500, and
   all of it is clearable until the credit note is imported again.

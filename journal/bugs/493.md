@@ -1,6 +1,6 @@
 # 493: A credit note that preceded several invoices blocked them, or was held on each
 
-- **Status:** partly fixed. It was a regression of the fix of [480](480.md).
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed. It was a regression of the fix of [480](480.md).
 - **Found by:** a model that tested the fixes of 480 to 485 on real nodes.
 - **Symptom:** A credit note of 100 names `INV-1` and `INV-2`, and is imported first. Both e-invoices were then refused. If they were issued
   without a file, 200 was held.

@@ -1,6 +1,6 @@
 # 499: A complete export without dates leaves no verdict on the e-invoices that it omits
 
-- **Status:** open. It is the rest of [484](484.md).
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: open. It is the rest of [484](484.md).
 - **Found by:** a model that tested the fixes of 480 to 485 on real nodes.
 - **Symptom:** A complete export has no issue dates, or no rows, and omits a paid invoice. The e-invoice of that is posted by a later
   command.

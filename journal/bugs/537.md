@@ -1,6 +1,6 @@
 # 537: Nobody waited for a firm that was down when clearing started
 
-- **Status:** partly fixed. Open for a firm that is paused or silently cut off at that moment.
+- **Status:** ended by [correctable lifts](../correctable-lifts.md). In release 0.4.0: partly fixed. Open for a firm that is paused or silently cut off at that moment.
 - **Found by:** an independent test of the core on real processes, by a model.
 - **Symptom:** A firm restarted across the start of the clearing hours. A triangle took the edges of its ring: 37.5%.
 - **Cause:** A flooded wait needed a link that had left the plan, or one that had not connected since the node's start. While clearing is off, no link is in the plan.

@@ -1,6 +1,6 @@
 # 541: An outage during a lift took an honest link out of clearing for 400 s
 
-- **Status:** open.
+- **Status:** ended by [correctable lifts](../correctable-lifts.md). In release 0.4.0: open.
 - **Found by:** simulated rings with one fault at the end of trade, by a model.
 - **Symptom:** One firm was cut off for 95 s just as a ring was being reserved. After its return a triangle was lifted in place of the ring: 25 to 37%.
 - **Cause:** The lift aborted, but the nodes that it had not reached kept its claim. The last of them timed out after 30 s, counted the claim as lost,

@@ -1,6 +1,6 @@
 # 543: Lifts that have waited for a paused firm start before its invoice is planned
 
-- **Status:** open. Release 0.3.0 has it too.
+- **Status:** ended by [correctable lifts](../correctable-lifts.md). In release 0.4.0: open. Release 0.3.0 has it too.
 - **Found by:** an independent test of the core on real processes, by a model.
 - **Symptom:** A firm pauses at the end of trade, and none of its links fails. It saves the invoice that closes a ring when it resumes. A triangle is lifted 1.5 s later: 38%.
 - **Cause:** The flooded wait ends with the firm's acknowledgement, while the invoice is deferred under a new lease. That lease is longer than the rest of the planning if it closely follows

@@ -1,6 +1,6 @@
 # 544: A periodic batch just after the last invoice does not wait for a firm that is down
 
-- **Status:** open.
+- **Status:** ended by [correctable lifts](../correctable-lifts.md). In release 0.4.0: open.
 - **Found by:** simulated rings with one fault at the end of trade, by a model.
 - **Symptom:** A firm is down for 30 s from just after the last invoice of 600 s of trade. A triangle is lifted 9 s after that invoice in place of a ring of 12: 25%.
 - **Cause:** The periodic batch, 500 s after the start of the lease, falls into the outage. No node knows yet that trade has ended, and in steady trade no lift waits for an absent link.

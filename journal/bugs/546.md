@@ -1,6 +1,6 @@
 # 546: A burst among 40 of 400 firms ends at 87.5%
 
-- **Status:** open.
+- **Status:** ended by [correctable lifts](../correctable-lifts.md). In release 0.4.0: open.
 - **Found by:** the campaign `histories` of the simulator: 1 of 5,000 seeds from 18,000,000.
 - **Symptom:** Seed 18,001,320 misses 90% without a fault.
 - **Cause:** Not traced. The seed passes on 78c2f84 and fails from 51ee1095 at the latest. Any change of timing redraws it, so that

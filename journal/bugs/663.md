@@ -1,6 +1,6 @@
 # 663: A receipt that release 0.3.0 had held lost its hold after the upgrade
 
-- **Status:** partly fixed: see the open case below. It is fixed once its day book is imported again. Until then the hold is the difference of its
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed: see the open case below. It is fixed once its day book is imported again. Until then the hold is the difference of its
   invoice: that release noted no receipt.
 - **Found by:** the independent test of the operator's tools (a model).
 - **Symptom:** 0.3.0 held a receipt of 400, and the day book was imported again after the upgrade. Other money then paid the held invoice, and 2,300

@@ -1,6 +1,6 @@
 # 664: A receipt that release 0.3.0 had held stays held after its payment
 
-- **Status:** open. Owed debt stays held until `--release`, if the payment names another invoice than the held one.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: open. Owed debt stays held until `--release`, if the payment names another invoice than the held one.
 - **Found by:** the independent test of the operator's tools (a model).
 - **Symptom:** The receipt's bank row names another invoice and is booked. The held 500 stays out of clearing. If that release also holds a difference
   on another invoice, the repeated day book holds the receipt a second time, and only that second hold ends.

@@ -1,6 +1,6 @@
 # 665: After a restore, a statement booked a row again that was recorded in parts or at another firm
 
-- **Status:** partly fixed: see the open case below. It is fixed for parts that this release records, and for moves of the last 366 days. Earlier
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: partly fixed: see the open case below. It is fixed for parts that this release records, and for moves of the last 366 days. Earlier
   builds wrote no note of a part.
 - **Found by:** the independent test of the operator's tools (a model).
 - **Symptom:** A credit of 700 was recorded as 500 and 200 for two invoices, and the invoice that it names was posted later. After a restore, its

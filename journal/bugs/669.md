@@ -1,6 +1,6 @@
 # 669: A second receipt shares the hold that release 0.3.0 has issued for an equal one
 
-- **Status:** open. It is the cost of the fix of bug 229.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: open. It is the cost of the fix of bug 229.
 - **Found by:** the independent test of the operator's tools (a model).
 - **Symptom:** 0.3.0 holds a receipt of 400. The first day book after the upgrade lacks it, but has another of 400 that is not dated after that
   hold. It is not held, and 2,400 is set off of a true 2,000.

@@ -1,6 +1,6 @@
 # 674: An import on an old ledger misses a credit note that has preceded its invoice
 
-- **Status:** open. It is what remains of bug 2408.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: open. It is what remains of bug 2408.
 - **Found by:** the review of the fix of bug 2408 (a model).
 - **Symptom:** An import refuses a credit note of 100 because its invoice is not posted. An older ledger is put back without `sinbrook restore`, and a day book
   with the invoice of 500 is imported while the peer is away. All 500 is clearable. Another import of the credit note lowers the debt.

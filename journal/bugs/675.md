@@ -1,6 +1,6 @@
 # 675: A kill before the first review loses a credit whose hold a queued payment has ended
 
-- **Status:** open. It is what remains of bug 671.
+- **Status:** ended by [statements](../stated-accounts.md), which replace the code described below. In release 0.4.0: open. It is what remains of bug 671.
 - **Found by:** the review of the fix of bug 671 (a model).
 - **Symptom:** The backup lacks an open credit of 450, and a payment of other money for the held invoice is confirmed before the catch-up. The node is killed
   after that payment is saved and before the first review. Nothing is held for the credit, until its statement is imported again.

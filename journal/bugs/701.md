@@ -1,6 +1,6 @@
 # 701: A set-off is booked into a day that was exported
 
-**Status:** partly fixed (see Open). **Found by:** reports, operator, journal (models).
+**Status:** ended by [numbered exports](../provisional-reports.md). In release 0.4.0: partly fixed (see Open). **Found by:** reports, operator, journal (models).
 
 **Symptom:** With a follower whose clock was 3 days slow, a set-off was in no export, and `attention` had no `wrong_clock`. An entry in flight at midnight had the same effect.
 
