@@ -18,7 +18,13 @@ a lost ledger, the [recovery record](recovery-record.md) does.
 
 The import of the old files is one transaction. They are deleted after it, and ignored if a kill leaves them.
 
-## The file that remains
-A node that only dials has nobody to ask after its ledger is deleted. `holders.json` is a copy of the locator for that case. It is
-written after the commit and merged by stamp at each start, so a missing or old one is harmless. Blocking the only holder would
-leave that block nowhere, so the locator then carries it.
+## The files that remain
+Both are written after the commit and merged by stamp at each start, so a missing or old one undoes nothing.
+
+`holders.json` is a copy of the locator, because a node that only dials has nobody to ask after its ledger is deleted. Blocking the
+only holder would leave that block nowhere, so the locator then carries it. At first only nodes without a listener wrote it. That was a
+wrong guess: the default `init` listens, also behind NAT, and such a node never came back.
+
+`decisions.jsonl` has the blocks, approved keys, write-offs, withdrawals and the clearing switch. Without it, [fault tests](fault-testing.md)
+lost what 0.4.0 had kept: a document can only be withdrawn while its peer is away, which is when a small firm has no holder either.
+A decision appends one line and costs one more sync. Rewriting the file would make many withdrawals quadratic, so only a start does.

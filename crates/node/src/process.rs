@@ -144,9 +144,6 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     check_conversion(data_directory, read_wall_clock())?;
     let mut store = Store::open_locked(data_directory, directory_lock)?;
     let (contacts, peer_list) = load_settings(&mut store, &config)?;
-    if config.listen_address.is_none() || config.advertised_address.is_none() {
-        store.start_locator_copy()?;
-    }
     let schedule = config.get_clearing_schedule(&contacts);
     schedule.hours.map(|_| crate::clearing::get_time_zone_name()).transpose().map_err(io::Error::other)?;
     let peer_listener = config.listen_address.map(|address| bind_port("listen_address", address)).transpose()?;

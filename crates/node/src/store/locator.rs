@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use rusqlite::Connection;
-use sinbrook_protocol::recovery::{LOCATOR_KEY, Locator, PEER_KEY_SECTION, RESTORE_KEY};
+use sinbrook_protocol::recovery::{LOCATOR_KEY, Locator, RESTORE_KEY};
 use sinbrook_protocol::storage::{Record, Write};
 use sinbrook_protocol::{Time, wire};
 
@@ -13,8 +13,8 @@ use super::schema::decode_record;
 use super::transaction::apply_writes;
 use crate::files::write_private_file;
 
-/// A copy of the locator, if the holders could not reach the node after the loss of its ledger: nobody can dial it, it
-/// has none left, or it must know their keys. It is only a hint, and may have any age.
+/// A copy of the locator, with which a lost ledger dials its holders. A node cannot tell whether they can reach its own
+/// address. It is only a hint, and may have any age.
 const FILE_NAME: &str = "holders.json";
 
 /// Returns the writes that make a lost or old ledger dial the holders of `locator`, in restored mode.
@@ -43,14 +43,12 @@ pub(super) fn import_copy(connection: &Connection, data_directory: &Path) -> Res
     }
 }
 
-/// Replaces the copy in `data_directory` by the locator in `record`, if that differs and the node needs one.
-pub(super) fn update_copy(data_directory: &Path, record: &Record, is_dialable: bool) {
+/// Replaces the copy in `data_directory` by the locator in `record`, if that differs.
+pub(super) fn update_copy(data_directory: &Path, record: &Record) {
     let Some(Ok(locator)) = record.value.as_deref().map(wire::decode::<Locator>) else {
         return;
     };
-    let has_keys = locator.settings.iter().any(|record| record.key.contains(PEER_KEY_SECTION));
-    let copy = read_copy(data_directory);
-    if (has_keys || locator.holders.is_empty() || !is_dialable || copy.is_some()) && copy.as_ref() != Some(&locator) {
+    if read_copy(data_directory).as_ref() != Some(&locator) {
         let text = serde_json::to_string(&locator).expect("a locator has no map");
         if let Err(error) = write_private_file(data_directory, FILE_NAME, &text) {
             tracing::warn!("cannot copy the addresses of the holders: {error}");

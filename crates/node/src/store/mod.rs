@@ -1,6 +1,7 @@
 //! The ledger: an SQLite database with a small log in front of it. It has a single writer, the [`Store`], and any number
 //! of [`Reader`]s.
 
+mod decisions;
 mod inspection;
 mod legacy;
 mod locator;

@@ -10,6 +10,7 @@ use sinbrook_sqlite::row_store;
 use sinbrook_sqlite::sql::execute_statement;
 
 use super::StoreError;
+use super::decisions::merge_copy;
 use super::legacy::import_directory;
 use super::locator::import_copy;
 use super::log::{Overlay, Salt};
@@ -55,6 +56,7 @@ pub(super) fn recover_database(
         }
         let Some(data_directory) = data_directory else { return Ok(()) };
         import_directory(connection, data_directory)?;
+        merge_copy(connection, data_directory)?;
         import_copy(connection, data_directory)
     })
 }

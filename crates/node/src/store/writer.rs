@@ -15,7 +15,7 @@ use super::paths::{check_link, sync_database_directory};
 use super::schema::{self, FORMAT_VERSION, LEDGER_FILE_NAME};
 use super::transaction::{apply_writes, recover_database, run_transaction};
 use super::wal::Wal;
-use super::{Reader, StoreError, legacy, locator};
+use super::{Reader, StoreError, decisions, legacy, locator};
 use crate::files::create_private_file;
 
 /// With `synchronous = NORMAL`, SQLite syncs around checkpoints, and [`Wal::sync`] adds the sync per commit that `FULL` would make. The automatic
@@ -53,7 +53,6 @@ pub struct Store {
     commit_count: usize,
     /// A commit has failed, so the files may differ from what `log` and `connection` remember.
     has_failed: bool,
-    is_dialable: bool,
     _directory_lock: File,
 }
 
@@ -98,17 +97,8 @@ impl Store {
             write_count: 0,
             commit_count: 0,
             has_failed: false,
-            is_dialable: true,
             _directory_lock: directory_lock,
         })
-    }
-
-    /// Keeps the addresses of the holders beside the ledger too. A node that nobody can dial needs them after its loss.
-    pub(crate) fn start_locator_copy(&mut self) -> Result<(), StoreError> {
-        self.is_dialable = false;
-        let records = self.open_reader()?.read_prefix(LOCATOR_KEY)?;
-        records.iter().for_each(|record| locator::update_copy(&self.data_directory, record, self.is_dialable));
-        Ok(())
     }
 
     /// Opens another connection to the ledger.
@@ -134,11 +124,13 @@ impl Store {
             _ => None,
         };
         let locator = batch.writes.iter().rev().find_map(find_locator);
+        let decision_keys = decisions::list_keys(&batch.writes);
         if !self.log.append_batch(&batch)? {
             self.commit_to_database(batch.writes)?;
         }
+        decisions::append_copy(&self.connection, &self.data_directory, &decision_keys)?;
         self.has_failed = false;
-        locator.iter().for_each(|record| locator::update_copy(&self.data_directory, record, self.is_dialable));
+        locator.iter().for_each(|record| locator::update_copy(&self.data_directory, record));
         Ok(())
     }
 

@@ -372,7 +372,8 @@ fn recovered_node_never_refuses_a_document_of_a_trustline_that_it_may_have_lost(
     stop_peer(&node, &mut peer);
     node.stop(Signal::TERM);
     take_ledger(&node);
-    // An earlier release has recovered the directory long ago.
+    // An earlier release has recovered the directory long ago. It wrote no list of holders.
+    fs::remove_file(node.data_directory.join("holders.json")).ok();
     for (file_name, text) in [("peers.txt", ""), ("recovered", "1000000\n")] {
         fs::write(node.data_directory.join(file_name), text).unwrap();
     }

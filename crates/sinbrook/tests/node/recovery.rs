@@ -126,7 +126,17 @@ fn catches_up_from_an_old_or_empty_disk_on_either_side() {
 
 #[test]
 fn firm_that_nobody_can_dial_finds_its_holders_after_losing_the_ledger() {
-    let (mut peer, mut node) = (TestNode::launch("Mill"), launch_without_listener("Bakery"));
+    check_lost_ledger_without_inbound_connection(launch_without_listener("Bakery"));
+}
+
+/// As behind NAT, its listener does not show that the peer can reach it.
+#[test]
+fn firm_with_a_listener_finds_its_holders_after_losing_the_ledger() {
+    check_lost_ledger_without_inbound_connection(TestNode::launch("Bakery"));
+}
+
+fn check_lost_ledger_without_inbound_connection(mut node: TestNode) {
+    let mut peer = TestNode::launch("Mill");
     let trustline = open_trustline(&peer, &node);
     assert_eq!(node.post_invoice(trustline, "1", "5.00").unwrap(), "saved");
     store_record(&node);

@@ -258,6 +258,33 @@ fn block_of_the_only_holder_outlasts_a_lost_or_old_ledger() {
     }
 }
 
+#[test]
+fn decisions_that_no_holder_has_received_outlast_a_lost_or_old_ledger() {
+    for is_lost in [false, true] {
+        let ([mut node, mut peer], trustline) = launch_pair();
+        let id = trustline.to_string();
+        store_record(&node);
+        node.post_invoice(trustline, "saved", "1.00").unwrap();
+        peer.stop(Signal::TERM);
+        wait_until("the connection has ended", || node.get_status().connected_count == 0);
+        node.post_invoice(trustline, "withdrawn", "5.00").unwrap();
+        node.stop(Signal::TERM);
+        let old_ledger = take_ledger(&node);
+        put_ledger(&old_ledger);
+        node.start();
+        for command in [&["withdraw", &id, "withdrawn", "--force"][..], &["write-off", &id], &["clearing", "off"]] {
+            node.run_json(command);
+        }
+        node.stop(Signal::KILL);
+        take_ledger(&node);
+        (!is_lost).then(|| put_ledger(&old_ledger));
+        [&mut node, &mut peer].into_iter().for_each(TestNode::start);
+        wait_until("the node has the trustline", || node.get_trustline(trustline).is_ok());
+        assert_eq!(list_invoice_numbers(&wait_for_agreement(&node, &peer, trustline)), ["saved"]);
+        assert!(get_view(&node, trustline)["write_off"].is_object() && !node.get_status().clearing);
+    }
+}
+
 /// Nothing tells this start from an ordinary one.
 #[test]
 #[should_panic(expected = "bug 805")]
