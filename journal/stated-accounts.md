@@ -70,9 +70,8 @@ equal ends, and that a refusal changes nothing. Its first generator reserved onl
 
 ## Limits
 
-- A creditor can lower its stated *credit* without the debtor's approval. That frees debt after a later P, within the invoices' approved amounts.
 - Two statements can hide each other's credits, as in the model: 54 of the 25,411 histories with both exceeded what the two show together.
 - The first statement after typed payments may allocate them differently. Each invoice that it raises then needs the debtor's approval.
 - On an account without any P, a debtor's debit that names no invoice protects for 14 days only.
-- A late invoice that a credit note has closed lowers the clearable amount until the owner releases it, although it is no longer open.
-- A statement's credit is never negative. If a set-off after S has used up typed credit that the books no longer show, the balance is too low until S covers it.
+
+The [model test](statement-model.md) ended three further limits, and found one more.

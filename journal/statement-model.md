@@ -1,0 +1,75 @@
+# The model test of statements
+
+## Problem
+
+The design's model had one account, no files, and one author for its rules and its oracle. The ledger, the import planner and the payment planners were then
+written by three authors, and each tested its own part. `crates/sinbrook/tests/model` tests them together, as an owner uses them.
+
+## Method
+
+Three firms trade in a loop, some also in both directions. `world.rs` draws the true events, with few distinct amounts, late and misallocating bookkeepers,
+duplicates, third-party payers, returns and refunds. `owner.rs` turns them into CSV files and API requests, with all three sources and changes between them,
+old and partial exports, announcements, disputes, approvals, the debtor's payables and debits, and a creditor that falsifies exports. `oracle.rs` learns the
+true content of each accepted input. These three use no code of the product. After each request the test checks that:
+
+- the clearable amount of each account and of each invoice is within what the inputs have shown;
+- the set-offs since the last check were within it too, also those that follow an absent peer's return;
+- a killed import has made no more clearable than was allowed before or after it;
+- the balance is exact whenever the sources are current, and within its limit. At the end it is the true debt less the lifts of the log.
+
+| Back end | Real | Simulated |
+|---|---|---|
+| `memory.rs`, 36 days | Parsers, planners, ledger | Service layer and outbox. Each edge gets random cancels, restores, aborts and unlocks. A kill drops the rest of a plan. A restore loses only the numbered exports |
+| `processes.rs`, 24 days | Three nodes, their APIs, their own lifts, `SIGKILL` at a chosen write, old backups, empty disks | The clock, and `fsync` |
+
+```sh
+SINBROOK_MODEL_FIRST_SEED=1000000 SINBROOK_MODEL_SEED_COUNT=5000 cargo test --profile profiling -p sinbrook --test model in_memory -- --nocapture
+```
+
+A count of 1 prints the history. A history on processes does not repeat exactly, because keys and timing vary.
+
+Taking the oracle's set-offs from the product is deliberate: predicting them would need a copy of the allocation rules. The final balance is checked against the
+log's lifts, which do not come from the same report.
+
+## What it found
+
+| Defect | Histories | Fix |
+|---|---|---|
+| A typed credit paid the *opposite* account's credit, as in 0.4.0. No notice or index had that, so a later statement brought one credit back and the balance stayed wrong | About 1 in 200 | Only a set-off joins the accounts |
+| After that fix, two opposite credits cancelled in steps of their difference, one entry each. The ledger's property test found it | 1 of 28,000 runs | Typed credit is no longer deducted from the opposite credit |
+| A credit note that a limit had refused was later answered as saved, and never booked | 1 of 1,500 | It counts as absorbed only if a statement has its day. Another tester found it too |
+| A queued decision about a bank row was refused, because an earlier queued payment had ended the announcement that it quoted | 1 of 5,000 | Such a payment ignores the ended announcement |
+| On an account without a posted day, other money that closes the announced invoice ends the announcement while its transfer is on its way | 3 of 1,500 | **Open**, bug 5101 |
+
+Bug 5101 is the behaviour of 0.4.0 for typed accounts. A payment that closes an announced invoice without quoting the announcement is usually that money, and no
+input says when it is not. Keeping the hold would stop clearing after each such payment until the debtor releases it. For a credit note the hold could stay, which I did
+not change. The oracle therefore forgets a debtor's report on such an account at the next booked credit, and after the documented 14 days. With `is_strict` it does not,
+and `debtor_report_outlasts_other_credits_without_a_posted_day` is expected to fail. One posted day ends this limit.
+
+The oracle or the owner was wrong in these cases:
+
+- A typed invoice is posted with `books` whatever its date, unlike a row. It is not clearable, and the next export closes it, so the balance is exact only from then on.
+- A dispute lowers the account's bound only as far as that bound has its invoice: not if no export lists it, and not by what a false export has added.
+- A payment of several invoices bounds each of them only while it is pending. This was so from the start, because a source may allocate it in another way.
+- The owner matched a question to the wrong one of two equal events, and recorded an import's own pending credit.
+
+## The ledger's open limits, as a second reader
+
+| Question | Result |
+|---|---|
+| Why did the property about `awaits_set_off` have to be relaxed? | It hid a wrong label. An unlocked cancel takes from the creditor's limit, and that part fell through to the last cause (3 traced states, all of this kind). It is `reserved` now, and the assertion no longer excuses reservations |
+| A creditor can lower its stated credit without approval | A fault only if the debtor has a daily approval limit, which this bypassed; otherwise a new invoice does the same. It now counts against that limit. Requiring approval always would ask about each prepayment, whose invoice no export ever lists in full |
+| No list shows a late invoice that a credit note has closed | A fault. The list of invoices shows it as `excluded`, and a statement ends the exclusion |
+| A statement's credit is never negative | A fault: a true export left a wrong balance. No item could take the difference, so such a statement is refused with its cause |
+
+## Results
+
+Item 3, with the assumed payment days of the design, weekly exports, no report of the debtor and 1,000 fresh seeds of 180 days: 0.16% of the volume is set off
+on invoices for which a transfer has left the debtor, against 3.42% without windows, and 86% of that volume clears. Lifts are drawn on about 27% of the days.
+
+## Limits
+
+- The payment days and all rates are assumptions. The files have one layout each; e-invoices, camt, exclusions by payment method and peers of 0.4.0 are left to the scenarios.
+- Limits bind only in histories without faults, and disks are replaced only while no document is queued. Otherwise the owner would not know what is booked.
+- The debtor's list bounds the account by itself, not together with the creditor's: two statements can still hide each other's credits.
+- Parsing takes 70% of a history in memory, about 1 ms per file, of which a third built the automaton of the CSV reader for each separator.
