@@ -135,6 +135,9 @@ pub struct ImportItem {
     /// It is an invoice whose `amount` is the customer's credit.
     #[serde(skip)]
     pub(super) is_overpaid: bool,
+    /// It is no invoice, and its `amount` raises the customer's debt.
+    #[serde(skip)]
+    pub(super) is_debit: bool,
     /// It has free text, which may say that it is factored or collected.
     #[serde(skip)]
     pub(super) has_note: bool,
@@ -169,6 +172,8 @@ pub struct ParsedFile {
     pub(super) payments: Vec<ImportItem>,
     /// The payments that are applied to invoices in full. Only their totals are not zero.
     pub(super) allocated_payments: Vec<ImportItem>,
+    /// Open refunds and journal entries, which only a statement counts.
+    pub(super) debits: Vec<ImportItem>,
     pub(super) skipped: Vec<SkippedItem>,
     /// How its columns were read.
     pub column_layout: ColumnLayout,

@@ -110,6 +110,8 @@ pub(super) enum RowType {
     Payment,
     /// A journal entry, which counts as a payment if it lowers a customer's debt.
     Journal,
+    /// It is no invoice, but raises a customer's debt while it is open, as a refund does.
+    Debit,
     /// It does not change what a customer owes.
     Other,
 }

@@ -6,7 +6,7 @@ use std::hash::BuildHasher;
 
 use sinbrook_protocol::Amount;
 
-use super::rows::{AmountScope, RowContent, RowReader};
+use super::rows::{AmountScope, RowContent, RowReader, UNSIGNED_DEBIT_CAUSE};
 use crate::import::cells::CellReader;
 use crate::import::columns::ColumnMapping;
 use crate::import::dates::DateOrder;
@@ -100,6 +100,10 @@ pub(super) fn parse_csv(text: Cow<str>, mut mapping: ColumnMapping) -> Result<Pa
                 );
                 payments.push(item);
             }
+            RowContent::Debit(item, reason) => {
+                merger.file.skipped.push(reader.build_skipped_item(&row, reason));
+                merger.file.debits.push(item);
+            }
             RowContent::Skipped(reason) => merger.file.skipped.push(reader.build_skipped_item(&row, reason)),
             RowContent::UnnumberedLine => merger
                 .file
@@ -108,6 +112,9 @@ pub(super) fn parse_csv(text: Cow<str>, mut mapping: ColumnMapping) -> Result<Pa
             RowContent::Filler => {}
         }
         check_document_count(merger.documents.len() + merger.file.count_documents())?;
+    }
+    for debit in merger.file.debits.iter_mut().filter(|_| !reader.has_directions) {
+        debit.status = ItemStatus::Unclear(UNSIGNED_DEBIT_CAUSE.into());
     }
     let job_prefix = reader.groups.first().map(|customer| format!("{customer}:"));
     for item in &mut merger.items {

@@ -23,6 +23,8 @@ use crate::table::{Column, Row, TableError, is_blank, to_nfc};
 const ODOO_PREFIXES: [&str; 2] = ["inv", "rinv"];
 /// The highest rate of tax that may separate a line's price from its amount.
 const MAX_TAX_PERCENT: i128 = 30;
+pub(super) const UNSIGNED_DEBIT_CAUSE: &str =
+    "it is no invoice, and its sign does not show whether it raises the debt; apply it in your books, and export again";
 const OVERPAID_CAUSE: &str = "it is overpaid by";
 
 /// What one row turns out to be.
@@ -33,6 +35,8 @@ pub(super) enum RowContent {
     UnnumberedCreditNote(ImportItem),
     /// A customer's payment, with the amount that the file applies to no invoice.
     Payment(ImportItem),
+    /// An open refund or journal entry, with the reason why it is not posted.
+    Debit(ImportItem, String),
     /// Something that the user is told was left out, with the reason.
     Skipped(String),
     /// An amount without a number that is no total, and may be a further line of the document above it.
@@ -69,6 +73,8 @@ pub(super) struct RowReader<'a> {
     is_grouped: bool,
     /// The customer groups whose totals have not come yet, the outermost first.
     pub groups: Vec<String>,
+    /// The type codes or a negative amount so far show that a positive amount raises the debt.
+    pub has_directions: bool,
 }
 
 impl<'a> RowReader<'a> {
@@ -110,6 +116,7 @@ impl<'a> RowReader<'a> {
             headings,
             totals,
             groups,
+            has_directions: layout == Layout::Sage,
         })
     }
 
@@ -122,16 +129,22 @@ impl<'a> RowReader<'a> {
             Some(content) => return Ok(content),
             None => self.cells.check_row_is_whole(row)?,
         }
+        self.has_directions |= amount < Amount::ZERO;
         let row_type = self.read_type(row);
         let (status, cause) = read_status(&self.cells, &self.amounts, row);
         self.totals.add_transaction(amount, row_type.clone().ok(), status >= RowStatus::Paid);
         // Only a number such as `BILL/7` implies a type that is skipped.
         let type_name = self.cells.find_text(row, Field::Kind).unwrap_or("Vendor Bill");
-        let skip_type = || Ok(RowContent::Skipped(format!("its type is {type_name:?}")));
+        let describe_type = || format!("its type is {type_name:?}");
+        let skip_type = || Ok(RowContent::Skipped(describe_type()));
         let is_document = matches!(row_type, Ok(RowType::Invoice | RowType::CreditNote));
         let lacks_counterparty = self.cells.has_field(Field::Kind) && self.get_counterparty(row).is_empty();
         if row_type == Ok(RowType::Other) || (!is_document && lacks_counterparty) {
             return skip_type();
+        }
+        if row_type == Ok(RowType::Debit) {
+            let debit = self.read_debit(row, amount, status)?;
+            return debit.map_or_else(skip_type, |item| Ok(RowContent::Debit(item, describe_type())));
         }
         let is_payment = row_type == Ok(RowType::Payment);
         let amounts = self.amounts.read_amounts(&self.cells, row, is_payment)?;
@@ -177,6 +190,27 @@ impl<'a> RowReader<'a> {
             .or_else(|| find_exclusion(&self.cells, row, is_credit));
         item.status = resolve_status(status, cause, ambiguity);
         Ok(RowContent::Document(item))
+    }
+
+    /// Returns the debit in `row` of a list of receivables, if any of its `amount` is open.
+    fn read_debit(&self, row: &Row, amount: Amount, status: RowStatus) -> Result<Option<ImportItem>, TableError> {
+        let has_open_amount = self.amounts.has_open_amount();
+        let paid = self.cells.read_amount(row, Field::PaidAmount).ok().flatten().filter(|_| !has_open_amount);
+        let open = amount.abs() - paid.unwrap_or_default().abs();
+        if open <= Amount::ZERO || status >= RowStatus::Paid || self.side.side == FileSide::Payables {
+            return Ok(None);
+        }
+        let item = self.read_item(row, &RowAmounts { total: None, open: Some(open), unpaid: None })?;
+        let has_credit_sign =
+            self.cells.find_text(row, Field::Sign).is_some_and(|sign| !VOCABULARY.words.debit.contains(sign));
+        let status = if !(has_open_amount || item.has_paid_amount) {
+            ItemStatus::Unclear("it is no invoice, and may be open; export the open amounts".into())
+        } else if amount < Amount::ZERO || has_credit_sign {
+            ItemStatus::Unclear(UNSIGNED_DEBIT_CAUSE.into())
+        } else {
+            self.find_currency_ambiguity(row).map_or(ItemStatus::Open, ItemStatus::Unclear)
+        };
+        Ok(Some(ImportItem { is_debit: true, status, ..item }))
     }
 
     /// Returns the content of a row that is no transaction, and follows the groups that it opens or closes.
@@ -244,7 +278,7 @@ impl<'a> RowReader<'a> {
                 return Err(format!("with the sign {sign:?} it may be a credit note or a payment"));
             }
             (_, Some(RowType::Journal), _) if is_negative() => return Ok(RowType::Payment),
-            (_, Some(RowType::Journal), _) => return Ok(RowType::Other),
+            (_, Some(RowType::Journal), _) => return Ok(RowType::Debit),
             (_, Some(row_type), _) => return Ok(row_type),
             (Some(name), None, _) => {
                 let name = to_nfc(name);

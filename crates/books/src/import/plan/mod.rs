@@ -47,7 +47,7 @@ struct Row<'a> {
     item: &'a ImportItem,
     side: FileSide,
     is_e_invoice: bool,
-    /// The index of its result. A receipt has none.
+    /// The index of its result. A receipt or a debit has none.
     result_index: Option<usize>,
 }
 
@@ -76,7 +76,7 @@ pub fn plan_import(
     options: &ImportOptions,
 ) -> Result<ImportPlan, ImportError> {
     let planner = Planner::new(context, logs, &files, options)?;
-    let rows = list_rows(&files);
+    let rows = list_rows(&files, planner.is_statement(FileSide::Receivables));
     let peers = context.accounts.iter().map(|account| (account.id, account.peer_name.clone())).collect();
     let mut plan = ImportPlan { peers, ..ImportPlan::default() };
     let links = planner.match_rows(&rows)?;
@@ -125,13 +125,16 @@ pub fn plan_import(
     Ok(ImportPlan { files, ..plan })
 }
 
-fn list_rows(files: &[ParsedFile]) -> Vec<Row<'_>> {
+fn list_rows(files: &[ParsedFile], includes_debits: bool) -> Vec<Row<'_>> {
     let (mut rows, mut result_indexes) = (Vec::with_capacity(files.iter().map(ParsedFile::count_documents).sum()), 0..);
     for file in files {
         let build_row =
             |item, result_index| Row { item, side: file.get_side(), is_e_invoice: file.is_e_invoice(), result_index };
         rows.extend(file.items.iter().map(|item| build_row(item, result_indexes.next())));
-        rows.extend(file.payments.iter().chain(&file.allocated_payments).map(|item| build_row(item, None)));
+        let debits = file.debits.iter().filter(|_| includes_debits);
+        rows.extend(
+            file.payments.iter().chain(&file.allocated_payments).chain(debits).map(|item| build_row(item, None)),
+        );
     }
     rows
 }

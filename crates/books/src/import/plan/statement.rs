@@ -103,7 +103,7 @@ impl Planner<'_> {
         }
         let (mut items, mut account_rows) =
             (StatedItems::default(), AccountRows::new(self, draft, side, rows, moved_invoices));
-        for row in rows.iter().filter(|row| !row.is_e_invoice) {
+        for row in rows.iter().filter(|row| !row.is_e_invoice && !row.item.is_debit) {
             let result = account_rows.state_row(draft, row, &mut items)?;
             plan.set_result(draft, row, result);
         }
@@ -113,7 +113,7 @@ impl Planner<'_> {
             list: side.get_list(),
             posted_through,
             set_offs_through: self.context.get_booked_sequence(account),
-            credit: Amount::sum_capped(items.credits.iter().copied()),
+            credit: subtract_debits(Amount::sum_capped(items.credits.iter().copied()), rows)?,
             next_payment_run: self
                 .options
                 .next_payment_run
@@ -262,6 +262,24 @@ impl AccountRows<'_> {
         }
         Ok(RowResult { saved_number: Some(number.into()), ..result })
     }
+}
+
+/// Returns what the debits among `rows` leave of the account's `credit`. A statement has no other field for them.
+fn subtract_debits(credit: Amount, rows: &[Row]) -> Result<Amount, ImportError> {
+    let mut identities = HashSet::new();
+    rows.iter().map(|row| row.item).filter(|item| item.is_debit).try_fold(credit, |credit, item| {
+        let cause = if !identities.insert((&item.number, item.issue_date, item.amount)) {
+            "another row has its number, date and amount, and may be the same debit".into()
+        } else if item.amount > credit {
+            format!(
+                "it is no invoice, and its open {} exceeds the customer's remaining credit of {credit}",
+                item.amount
+            )
+        } else {
+            return Ok(credit - item.amount);
+        };
+        Err(create_row_error(item, &format!("{cause}; apply it or replace it with an invoice, and export again")))
+    })
 }
 
 /// Returns a concern if the rows have more open than the set-offs that `header` attests as booked leave of their invoices.

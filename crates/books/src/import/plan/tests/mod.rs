@@ -226,7 +226,6 @@ fn leaves_the_right_amounts_in_each_scenario() {
 }
 
 #[test]
-#[should_panic(expected = "bug 5103")]
 fn states_an_open_refund_beside_its_credit_note() {
     let rows = "Name,Type,Number,Open Balance; Nord,Invoice,1,1000; Nord,Credit Memo,C1,-300; Nord,Check,55,300";
     let mut mill = Mill::new();
