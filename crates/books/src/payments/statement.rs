@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use jiff::ToSpan;
 use jiff::civil::Date;
 use serde::Serialize;
 use sinbrook_protocol::ledger::{CreditOrigin, Document, DocumentBody, DocumentKind, PendingCredit, Source};
@@ -24,6 +25,7 @@ use crate::import::{ColumnLayout, ImportState, RowOutcome, SkippedItem};
 
 /// The days that a transfer may take from the debtor's account to the creditor's.
 const MAX_TRANSFER_DAYS: i32 = 5;
+const REDATED_CAUSE: &str = "another file has a row of this amount on a nearby day, which may be this one";
 const TYPED_CAUSE: &str = "the source is typed; record it, or dismiss it if a typed payment has it";
 
 /// What the owner states about the files, and what an earlier release knew.
@@ -133,6 +135,16 @@ struct Row {
     prefix: String,
     /// It is a credit whose status says that it is not booked any longer.
     is_cancelled: bool,
+    file_dates: FileDates,
+}
+
+/// How a file dates its rows.
+#[derive(Clone, Copy)]
+struct FileDates {
+    first_day: Option<Date>,
+    last_day: Option<Date>,
+    /// See [`BankStatement::missing_dates`].
+    missing_dates: [bool; 2],
 }
 
 /// Plans the import of `statements`, which the owner hands in together. `views` are all trustlines, indexed by link.
@@ -219,6 +231,8 @@ fn classify_rows(
     report_index: usize,
     rows_by_link: &mut BTreeMap<LinkId, Vec<Row>>,
 ) -> BankReport {
+    let (first_day, last_day) = (statement.get_first_day(), statement.get_last_day());
+    let file_dates = FileDates { first_day, last_day, missing_dates: statement.missing_dates };
     let BankStatement { layout, items: transactions, mut skipped, cancelled, column_layout, .. } = statement;
     let (keys, booked_count) = (list_row_keys(transactions.iter().chain(&cancelled)), transactions.len());
     let empty_rows = skipped.iter().filter(|row| row.amount.is_none() && classifier.is_peer(&row.counterparty));
@@ -248,7 +262,7 @@ fn classify_rows(
                     };
                     let prefix = format_prefix(label, transaction.value_date, transaction.amount);
                     let item_index = (report_index, items.len());
-                    let row = Row { item_index, key: key.clone(), role, amount, prefix, is_cancelled };
+                    let row = Row { item_index, key: key.clone(), role, amount, prefix, is_cancelled, file_dates };
                     rows_by_link.entry(link).or_default().push(row);
                     let (view, item) = (&views[link.get_index()], MatchedTransaction::new(transaction.clone()));
                     let (trustline_id, peer_name) = (Some(view.id), Some(view.peer_name.clone()));
@@ -280,6 +294,11 @@ impl StatementPlan {
         }
         self.reports.iter_mut().for_each(|report| report.items.retain(is_kept));
     }
+}
+
+/// Returns the days on which another file may show a row of `day`.
+fn list_nearby_days(day: Date) -> impl Iterator<Item = Date> {
+    (-MAX_TRANSFER_DAYS..=MAX_TRANSFER_DAYS).filter_map(move |offset| day.checked_add(offset.days()).ok())
 }
 
 /// The days of one account.
@@ -320,11 +339,15 @@ impl AccountPlanner<'_, '_> {
         // The number of rows with each prefix that this import books or asks about without a pending credit of their own.
         let mut new_counts = BTreeMap::<String, usize>::new();
         rows.sort_by(|first, second| (first.item_index.0, &first.prefix).cmp(&(second.item_index.0, &second.prefix)));
-        for group in
-            rows.chunk_by(|first, second| (first.item_index.0, &first.prefix) == (second.item_index.0, &second.prefix))
-        {
-            let count = self.plan_group(group);
-            *new_counts.entry(group[0].prefix.clone()).or_default() += count;
+        // The prefixes of the earlier files' rows, by the dates that those files lack.
+        let mut earlier_prefixes = BTreeSet::new();
+        for file_rows in rows.chunk_by(|first, second| first.item_index.0 == second.item_index.0) {
+            let mut absent_counts = self.count_absent_payments(file_rows, &earlier_prefixes);
+            for group in file_rows.chunk_by(|first, second| first.prefix == second.prefix) {
+                let count = self.plan_group(group, &mut absent_counts);
+                *new_counts.entry(group[0].prefix.clone()).or_default() += count;
+                earlier_prefixes.insert((group[0].prefix.as_str(), group[0].file_dates.missing_dates));
+            }
         }
         let reports = &self.plan.reports;
         self.plan.documents[first_index..].sort_by_key(|planned| {
@@ -336,6 +359,46 @@ impl AccountPlanner<'_, '_> {
             self.keep_unlisted_credits(new_counts);
             self.account.plan_unbooked_credits(day).into_iter().for_each(|question| self.add_document(question, None));
         }
+    }
+
+    /// Counts by prefix the payments that the file of `rows` lacks, and may show on another day: it covers their day, or
+    /// they are among the `earlier_prefixes` of a file with other date columns.
+    fn count_absent_payments(
+        &self,
+        rows: &[Row],
+        earlier_prefixes: &BTreeSet<(&str, [bool; 2])>,
+    ) -> BTreeMap<String, usize> {
+        let (FileDates { first_day, last_day, missing_dates }, mut counts) = (rows[0].file_dates, BTreeMap::new());
+        let booking_rows =
+            rows.iter().filter(|row| self.period.source == Source::Bank && matches!(row.role, Role::Credit));
+        let days = BTreeSet::from_iter(booking_rows.map(|row| self.get_item(row).transaction.value_date));
+        for month in BTreeSet::from_iter(days.into_iter().flat_map(list_nearby_days).map(Date::first_of_month)) {
+            let month_prefix = format!("{CREDIT_LABEL} {}", month.strftime("%Y-%m-"));
+            for number in
+                BTreeSet::from_iter(self.account.list_own_numbers(DocumentKind::Payment, &month_prefix, usize::MAX))
+            {
+                let Some((prefix, day, _)) = split_number(&number) else { continue };
+                let mut formats = earlier_prefixes.range((prefix, [false; 2])..=(prefix, [true; 2]));
+                if (first_day..=last_day).contains(&Some(day)) || formats.any(|(_, other)| *other != missing_dates) {
+                    *counts.entry(prefix.to_owned()).or_insert(0_usize) += 1;
+                }
+            }
+        }
+        for row in rows {
+            counts.get_mut(&row.prefix).into_iter().for_each(|count| *count = count.saturating_sub(1));
+        }
+        counts.retain(|_, count| *count > 0);
+        counts
+    }
+
+    /// Removes a payment that `row` may repeat under another date from `absent_counts`, and returns whether it had one.
+    fn take_redated_payment(&self, row: &Row, absent_counts: &mut BTreeMap<String, usize>) -> bool {
+        let BankTransaction { value_date, amount, .. } = self.get_item(row).transaction;
+        !absent_counts.is_empty()
+            && list_nearby_days(value_date).any(|day| {
+                let count = absent_counts.get_mut(&format_prefix(CREDIT_LABEL, day, amount));
+                count.filter(|count| **count > 0).map(|count| *count -= 1).is_some()
+            })
     }
 
     fn get_item(&self, row: &Row) -> &MatchedTransaction {
@@ -352,7 +415,7 @@ impl AccountPlanner<'_, '_> {
 
     /// Plans the `rows` of one file whose numbers have the same prefix. Returns how many are new to the log, and no
     /// longer only pending.
-    fn plan_group(&mut self, rows: &[Row]) -> usize {
+    fn plan_group(&mut self, rows: &[Row], absent_counts: &mut BTreeMap<String, usize>) -> usize {
         let (prefix, id) = (&rows[0].prefix, self.account.view.id);
         let list_numbers = |kind| BTreeSet::from_iter(self.account.list_own_numbers(kind, prefix, usize::MAX));
         let recording_kind =
@@ -385,6 +448,11 @@ impl AccountPlanner<'_, '_> {
                 other_count = other_count.saturating_sub(1);
                 match self.choose_action(row, has_similar) {
                     Action::Report(..) | Action::Skip(_) if is_pending => Action::Skip("an earlier import has it"),
+                    // The number of a pending row is taken, so `keep_unlisted_credits` asks about it.
+                    Action::Book if self.take_redated_payment(row, absent_counts) => match is_pending {
+                        true => Action::Skip(REDATED_CAUSE),
+                        false => Action::Report(CreditOrigin::UnclearCredit, REDATED_CAUSE.into()),
+                    },
                     action => action,
                 }
             };

@@ -195,9 +195,24 @@ fn void_invoice_takes_its_returned_payment_out_of_set_offs() {
 }
 
 #[test]
-#[should_panic(expected = "bug 5104")]
+#[rustfmt::skip]
 fn books_one_transfer_once_although_two_formats_date_it_differently() {
     let script = "import 7: Value date,Name,Amount,Text\n2027-01-06,Corner Bakery,500,INV-1041 + \
                   Booking date,Name,Amount,Text\n2027-01-07,Corner Bakery,500,INV-1041";
+    assert_scenarios(BANK, &[
+        ("5104: one import", script, "800/300 ?500"),
+        ("repeat", &format!("{script}; dismiss; {script}"), "800/800"),
+        ("pending first", &format!("{}; {script}", script.replace("import 7", "import")), "800/300 ?500"),
+        ("overlapping import", "import 6: 6,Corner Bakery,500,A; import 7: 6,Landlord,-5,B / 7,Corner Bakery,500,A", "800/300 ?500"),
+        ("daily files of one format", "import 7: 6,Corner Bakery,500,A + 7,Corner Bakery,500,A", "300/300"),
+        ("daily imports", "import 6: 6,Corner Bakery,500,A; import 7: 7,Corner Bakery,500,A", "300/300"),
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "bug 5104")]
+fn books_one_transfer_once_after_a_format_change_without_overlap() {
+    let script = "import 6: Value date,Name,Amount,Text\n2027-01-06,Corner Bakery,500,INV-1041; \
+                  import 7: Booking date,Name,Amount,Text\n2027-01-07,Corner Bakery,500,INV-1041";
     assert_scenarios(BANK, &[("bug 5104", script, "800/300 ?500")]);
 }
