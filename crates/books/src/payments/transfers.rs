@@ -3,7 +3,7 @@
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::ledger::{
-    CreditOrigin, Document, DocumentBody, DocumentKind, PendingCredit, Position, ReleaseTarget, Source,
+    CreditOrigin, Document, DocumentBody, DocumentKind, Exclusion, PendingCredit, Position, ReleaseTarget, Source,
 };
 use sinbrook_protocol::{Amount, TrustlineId};
 use utoipa::ToSchema;
@@ -71,6 +71,9 @@ pub struct Transfer {
     /// Its content in the log.
     #[serde(skip)]
     pub credit: PendingCredit,
+    /// The version that both ends of its trustline support.
+    #[serde(skip)]
+    ledger_version: u16,
 }
 
 /// Returns the text of a pending credit with `cause`, and with the `reference` of its row if the peer may read that.
@@ -116,6 +119,7 @@ impl Transfer {
             resolutions: recording.into_iter().chain([Resolution::Dismiss]).collect(),
             message: message.into(),
             credit: credit.clone(),
+            ledger_version: view.ledger_version,
         }
     }
 
@@ -148,10 +152,20 @@ impl Transfer {
     }
 
     /// Returns the invoice that restores the debt of this debit, or `amount` of it.
+    ///
+    /// It is excluded from set-offs until the owner releases it. No file has its number, so a later cancellation, dispute
+    /// or exclusion of the original invoice would not apply to it.
     pub fn build_return(&self, amount: Option<Amount>) -> Result<Document, PaymentError> {
         self.check_resolution(Resolution::Returned)?;
-        let (amount, issue_date) = (self.choose_amount(amount)?, Some(to_protocol_date(self.value_date)));
-        Ok(Document { number: self.number.clone(), body: DocumentBody::Invoice { amount, issue_date, due_date: None } })
+        let (amount, issue_date) = (self.choose_amount(amount)?, to_protocol_date(self.value_date));
+        let (due_date, exclusion) = (None, Some(Exclusion::Other));
+        let body = match self.ledger_version {
+            ..7 => DocumentBody::Invoice { amount, issue_date: Some(issue_date), due_date },
+            _ => {
+                DocumentBody::ImportedInvoice { amount, issue_date, due_date, is_listed: false, open: None, exclusion }
+            }
+        };
+        Ok(Document { number: self.number.clone(), body })
     }
 
     pub(super) fn check_resolution(&self, resolution: Resolution) -> Result<(), PaymentError> {

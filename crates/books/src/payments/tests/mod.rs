@@ -213,6 +213,12 @@ impl Mill {
                 let (list, open) = (ItemList::Receivables, parse_amount(open));
                 (OWN_SIDE, &*format!("cap {}", day.0), DocumentBody::Cap { list, invoice: invoice.into(), open, day })
             }
+            ["release-return"] => {
+                let list_returns =
+                    |account: &mut Account| account.list_own_numbers(DocumentKind::Invoice, "return ", 1);
+                let invoice = self.list_views()[index].read(self, list_returns).unwrap().remove(0);
+                (OWN_SIDE, "release", DocumentBody::Exclude { invoice, exclusion: None })
+            }
             ["pay", number, amount, ref invoices @ ..] => {
                 return self.type_payment(
                     index,

@@ -187,11 +187,11 @@ fn reduced_row_stays_out_of_set_offs_beside_other_money() {
 }
 
 #[test]
-#[should_panic(expected = "bug 5102")]
 fn void_invoice_takes_its_returned_payment_out_of_set_offs() {
     let script = "import 7: 6,Corner Bakery,300,INV-1042 / 7,Corner Bakery,-300,Returned INV-1042; returned; \
                   import 12: 8,Landlord,-5,Rent; cap INV-1042 0";
-    assert_scenarios(BANK, &[("bug 5102", script, "1300/1000")]);
+    let released = script.replace("cap INV-1042 0", "release-return");
+    assert_scenarios(BANK, &[("bug 5102", script, "1300/1000"), ("released by the owner", &released, "1300/1300")]);
 }
 
 #[test]
