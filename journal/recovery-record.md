@@ -42,4 +42,5 @@ with a peak of 50 MB, and from its peers in 20 s with 82 MB.
 - A document in flight was paused and resumed, so it was sent twice and refused as a duplicate.
 - An upload read a tail from the disk that memory had already replaced.
 - A holder that refused while it blocked the owner was never asked again.
+- A complete record was taken to cover a backup's documents, although they were queued and withdrawn after its last upload.
 - The remedy for a conflict of logs fetched the firm's own branch back. Hence `recover --without-logs`.

@@ -11,7 +11,7 @@ use sinbrook_protocol::TrustlineId;
 
 use crate::data_directory::{read_files, reset_directory};
 use crate::invitations::{check_trustline, create_invitation, launch_without_listener};
-use crate::keys::replace_running_key;
+use crate::keys::{copy_node, replace_running_key};
 use crate::recovery::{
     has_attention_item, launch_pair_without_holders, list_invoice_numbers, put_ledger, store_record, take_ledger,
 };
@@ -234,8 +234,29 @@ fn entries_return_up_to_the_last_record_if_both_ends_lose_their_ledgers() {
         [&mut node, &mut peer].into_iter().for_each(TestNode::start);
         [&node, &peer].into_iter().for_each(wait_until_recovered);
         assert_eq!(list_invoice_numbers(&wait_for_agreement(&node, &peer, trustline)), ["stored"]);
+        node.stop(Signal::TERM);
+        node.start();
         assert!([&node, &peer].iter().all(|end| has_attention_item(end, "lost_entries")));
     }
+}
+
+#[test]
+fn restored_document_that_is_newer_than_every_record_waits_for_the_owner() {
+    let ([node, mut peer], trustline) = launch_pair();
+    store_record(&node);
+    crate::answers::stop_peer(&node, &mut peer);
+    assert_eq!(node.post_invoice(trustline, "withdrawn", "5.00").unwrap(), "queued");
+    let mut restored = copy_node(&node, &node.config.name);
+    node.config.save(&restored.data_directory).unwrap();
+    drop(node);
+    restored.reload_files();
+    [&mut restored, &mut peer].into_iter().for_each(TestNode::start);
+    wait_until("the trustline has caught up", || get_view(&restored, trustline)["synced"] == true);
+    assert_eq!(restored.post_invoice(trustline, "new", "1.00").unwrap(), "saved");
+    assert_eq!(get_recovery(&restored)["state"], "waiting_for_owner");
+    restored.run_json(&["withdraw", &trustline.to_string(), "withdrawn", "--force"]);
+    wait_until("the node has resumed", || get_recovery(&restored)["state"] == "running");
+    assert_eq!(list_invoice_numbers(&wait_for_agreement(&restored, &peer, trustline)), ["new"]);
 }
 
 #[test]

@@ -11,7 +11,7 @@ const STATE_NOTES = {
   running: null,
   waiting_for_holders:
     "Your node was restored, and saves nothing until the partners that hold its record have answered.",
-  waiting_for_owner: "Your node was restored, but no partner had its record. See what needs attention.",
+  waiting_for_owner: "Your node was restored, but no partner had its latest record. See what needs attention.",
 };
 
 /** @param {string} phrase */

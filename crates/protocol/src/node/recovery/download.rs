@@ -17,7 +17,7 @@ type Outbox = BTreeMap<(LinkId, u64), OutboxRecord>;
 
 /// The outbox of the newest record so far. It joins the node's own once the holders are heard.
 pub(super) struct RecoveredOutbox {
-    stamp: Time,
+    pub stamp: Time,
     documents: Outbox,
 }
 

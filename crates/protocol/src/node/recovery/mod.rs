@@ -31,6 +31,10 @@ const START_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same for a restored node, which also needs the answers of half of its holders.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// A start drops the reports of lost entries that are older than this.
+const LOSS_REPORT_DURATION: Duration = Duration::from_hours(30 * 24);
+
+const LOST_PREFIX: &str = "local/lost/";
 const PROGRESS_PREFIX: &str = "local/progress/";
 const STALE_PREFIX: &str = "local/stale/";
 const CONFIRMED_AT_KEY: &str = "local/confirmed-at";
@@ -105,8 +109,8 @@ pub(super) struct Recovery {
     stale_counts: BTreeMap<LinkId, u64>,
     /// The connected links that fetch entries after a loss.
     catching_up_links: BTreeSet<LinkId>,
-    /// The links that have lost entries, or may have, with the number of those that are known.
-    lost_counts: BTreeMap<LinkId, u64>,
+    /// The links that have lost entries, or may have, with the number of those that are known and the time of the report.
+    lost_counts: BTreeMap<LinkId, (u64, Time)>,
     changes: Changes,
     /// The partners that have refused the record on their last connection.
     refusing_links: BTreeSet<LinkId>,
@@ -126,6 +130,7 @@ impl Node {
             holder_count: options.holder_count,
             progress: self.load_link_values(PROGRESS_PREFIX),
             stale_counts: self.load_link_values(STALE_PREFIX),
+            lost_counts: self.load_link_values(LOST_PREFIX),
             recovered_until: self.find_value(RECOVERED_UNTIL_KEY),
             confirmed_at: self.find_value(CONFIRMED_AT_KEY),
             ignores_logs: self.find_record(IGNORED_LOGS_KEY).is_some(),
@@ -133,6 +138,8 @@ impl Node {
             held: HeldRecords::new(self.load_link_values(holder::ACCOUNT_PREFIX)),
             ..Recovery::default()
         };
+        let wall_time = now.shift(self.wall_clock_offset);
+        self.recovery.lost_counts.retain(|_, (_, reported_at)| wall_time < *reported_at + LOSS_REPORT_DURATION);
         self.adopt_locator(self.find_value(LOCATOR_KEY).unwrap_or_default());
         self.recovery.locator.bootstrap = options.bootstrap;
         self.seal_locator();
@@ -179,9 +186,9 @@ impl Node {
     }
 
     /// Returns the number of entries that `link` is known to have lost, if it has lost some or both ends have lost their
-    /// disks. It holds for the run in which the logs were compared.
+    /// disks. It holds for 30 days, and for the rest of that run.
     pub fn find_lost_entry_count(&self, link: LinkId) -> Option<u64> {
-        self.recovery.lost_counts.get(&link).copied()
+        self.recovery.lost_counts.get(&link).map(|&(count, _)| count)
     }
 
     /// Takes the owner's word that the restored node has all decisions, so that it resumes without its holders.
@@ -316,7 +323,7 @@ impl Node {
     }
 
     /// Takes the end of the comparison of the log of `link`.
-    pub(super) fn handle_recovered_link(&mut self, link: LinkId) {
+    pub(super) fn handle_recovered_link(&mut self, now: Time, link: LinkId) {
         let Some(session) = self.recovery.sessions.get(&link) else { return };
         let (has_peer_lost_disk, is_stale) = (session.has_peer_lost_disk, self.has_lost_disk(link));
         let entry_count = self.links[link.get_index()].replica.record.state.head.entry_count;
@@ -324,10 +331,13 @@ impl Node {
         let known_count = self.recovery.stale_counts.remove(&link);
         let lost_count = known_count.unwrap_or(0).saturating_sub(entry_count);
         if lost_count > 0 || (is_stale && has_peer_lost_disk) {
-            self.recovery.lost_counts.insert(link, lost_count);
+            let report = (lost_count, now.shift(self.wall_clock_offset));
+            self.write_value(format_link_key(LOST_PREFIX, link), &report);
+            self.recovery.lost_counts.insert(link, report);
         }
         known_count.into_iter().for_each(|_| self.delete_link_value(STALE_PREFIX, link));
-        self.recovery.needs_review |= self.recovery.locator.holders.len() < self.recovery.holder_count;
+        self.recovery.needs_review |=
+            self.is_restored() || self.recovery.locator.holders.len() < self.recovery.holder_count;
     }
 
     /// Returns whether peers may be sending the entries of a lost disk. The holders can end restored mode before that.
@@ -392,11 +402,21 @@ impl Node {
             self.open_gate();
         }
         if self.recovery.gate == Gate::Open {
-            if self.is_restored() && has_quorum && answers.contains(&true) {
+            if self.is_restored() && has_quorum && answers.contains(&true) && !self.has_unwitnessed_documents() {
                 self.finish_restore(now);
             }
             self.restore_outbox(now);
         }
+    }
+
+    /// Returns whether a paused document is newer than every record, so that no holder would know of its withdrawal.
+    fn has_unwitnessed_documents(&self) -> bool {
+        let Recovery { answers, progress, recovered_outbox, recovered_until, .. } = &*self.recovery;
+        let known_stamps = progress.iter().filter(|(link, _)| answers.get(link) == Some(&true));
+        let stamps = known_stamps.map(|(_, progress)| progress.sent_stamp);
+        let stamp = stamps.chain(recovered_outbox.as_ref().map(|outbox| outbox.stamp)).chain(*recovered_until).max();
+        let positions = stamp.map_or(0, |stamp| stamp.0 as u64)..self.restored_mode.outbox_end.unwrap_or(0);
+        self.iter_links().any(|link| self.list_outbox(link).any(|pending| positions.contains(&pending.position)))
     }
 
     fn open_gate(&mut self) {
