@@ -113,8 +113,9 @@ pub(super) fn parse_csv(text: Cow<str>, mut mapping: ColumnMapping) -> Result<Pa
         }
         check_document_count(merger.documents.len() + merger.file.count_documents())?;
     }
-    for debit in merger.file.debits.iter_mut().filter(|_| !reader.has_directions) {
-        debit.status = ItemStatus::Unclear(UNSIGNED_DEBIT_CAUSE.into());
+    // Sage's type codes give each row its direction.
+    if layout != Layout::Sage {
+        mark_unclear_directions(&mut merger.file, &reader);
     }
     let job_prefix = reader.groups.first().map(|customer| format!("{customer}:"));
     for item in &mut merger.items {
@@ -125,6 +126,16 @@ pub(super) fn parse_csv(text: Cow<str>, mut mapping: ColumnMapping) -> Result<Pa
         }
     }
     Ok(merger.into_file()?)
+}
+
+/// Marks the debits of a file without signs, which may be credits, and the positive payments of one with signs, which
+/// may be returns.
+fn mark_unclear_directions(file: &mut ParsedFile, reader: &RowReader) {
+    let is_positive = |item: &&mut ImportItem| item.row.is_some_and(|row| reader.positive_payment_rows.contains(&row));
+    let payments = file.payments.iter_mut().filter(is_positive).filter(|_| reader.has_negative_amount);
+    for item in file.debits.iter_mut().filter(|_| !reader.has_negative_amount).chain(payments) {
+        item.status = ItemStatus::Unclear(UNSIGNED_DEBIT_CAUSE.into());
+    }
 }
 
 /// Recognizes the program that wrote the file, and gives the columns the meanings that they have there.

@@ -1,5 +1,7 @@
 //! Turns one row of a CSV file into a document.
 
+use std::collections::HashSet;
+
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::Exclusion;
 
@@ -73,8 +75,10 @@ pub(super) struct RowReader<'a> {
     is_grouped: bool,
     /// The customer groups whose totals have not come yet, the outermost first.
     pub groups: Vec<String>,
-    /// The type codes or a negative amount so far show that a positive amount raises the debt.
-    pub has_directions: bool,
+    /// A row so far has a negative amount, which shows that a positive one raises the debt.
+    pub has_negative_amount: bool,
+    /// The numbers of the rows of receivables that have the type of a payment, and a positive open amount.
+    pub positive_payment_rows: HashSet<u64>,
 }
 
 impl<'a> RowReader<'a> {
@@ -116,7 +120,8 @@ impl<'a> RowReader<'a> {
             headings,
             totals,
             groups,
-            has_directions: layout == Layout::Sage,
+            has_negative_amount: false,
+            positive_payment_rows: HashSet::new(),
         })
     }
 
@@ -129,7 +134,7 @@ impl<'a> RowReader<'a> {
             Some(content) => return Ok(content),
             None => self.cells.check_row_is_whole(row)?,
         }
-        self.has_directions |= amount < Amount::ZERO;
+        self.has_negative_amount |= amount < Amount::ZERO;
         let row_type = self.read_type(row);
         let (status, cause) = read_status(&self.cells, &self.amounts, row);
         self.totals.add_transaction(amount, row_type.clone().ok(), status >= RowStatus::Paid);
@@ -151,6 +156,9 @@ impl<'a> RowReader<'a> {
         let mut item = self.read_item(row, &amounts)?;
         if is_payment {
             item.amount = self.amounts.get_unapplied_amount(&self.cells, row, &amounts, status);
+            if amount > Amount::ZERO && self.amounts.has_open_amount() && self.side.side == FileSide::Receivables {
+                self.positive_payment_rows.insert(row.number);
+            }
             let is_allocated = status <= RowStatus::Paid && item.total.is_some_and(|total| total != Amount::ZERO);
             return if item.amount > Amount::ZERO || is_allocated {
                 Ok(RowContent::Payment(item))
