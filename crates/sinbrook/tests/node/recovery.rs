@@ -299,3 +299,15 @@ fn both_owners_learn_of_conflicting_logs() {
         assert!(!nodes.iter().any(|node| has_attention_item(node, "log_conflict")));
     }
 }
+
+/// A firm whose partners all run release 0.4.0 has no holder either.
+#[test]
+#[should_panic(expected = "bug 5401")]
+fn firm_without_holders_keeps_the_addresses_of_its_partners_after_losing_the_ledger() {
+    let ([mut node, mut peer], trustline) = launch_pair_without_holders();
+    peer.stop(Signal::KILL);
+    node.stop(Signal::TERM);
+    take_ledger(&node);
+    node.start();
+    assert!(node.get_trustline(trustline).is_ok(), "bug 5401: the node has no partner to dial");
+}
