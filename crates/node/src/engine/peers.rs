@@ -26,7 +26,7 @@ impl Engine {
     /// Passes the changed addresses and outages to the next transaction.
     pub(super) fn store_peer_changes(&mut self) {
         for record in self.peers.take_changes() {
-            self.node.write_deferred_record(record);
+            self.node.write_visible_record(record);
             self.has_late_input = true;
         }
     }

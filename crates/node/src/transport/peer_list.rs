@@ -1,4 +1,4 @@
-//! The addresses of each peer and its current outage, as records of the ledger. Both are hints, so no write is synced.
+//! The addresses of each peer and its current outage, as records of the ledger. Both are hints, so they cause no sync until they are read.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -26,6 +26,12 @@ impl Node {
         self.effects.write(Write::Record(Box::new(record)));
     }
 
+    /// Stores `record` with the next transaction, which the next barrier makes due, because an answer may show it.
+    pub fn write_visible_record(&mut self, record: Record) {
+        self.write_state.has_visible_record = true;
+        self.write_deferred_record(record);
+    }
+
     /// Stores `record` with the next transaction. A crash may lose it.
     pub fn write_deferred_record(&mut self, record: Record) {
         self.effects.write_deferred(Write::Record(Box::new(record)));
