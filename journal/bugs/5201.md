@@ -11,7 +11,7 @@ the last invoice. The triangle is lifted, and under 90% of the optimum is cancel
 off, is closed, has no room under its limit, or has passed the cut-off. Walks wait only some seconds on the first two kinds.
 
 **Fix:** None for absent firms. In 10,000 seeds of the campaign from 50,000,000, twelve missed P5. Eleven pass since a batch waits 250 ms for the other
-documents of its moment, and walks also wait on a debt above its limit. Seed 50,001,588 with blocked keys still ends at 86.9%. It has a closed trustline
+documents of its moment, and walks also wait on a debt above its limit. Seed 50,001,588 with blocked keys still ends at 87.3%. It has a closed trustline
 and a lowered limit, but which restore it lacks was not traced.
 
 **Test:** Expected to fail: `short_loop_that_cannot_be_restored_waits_for_a_firm_of_a_longer_one`.
