@@ -73,6 +73,7 @@ lift's expected duration should save about two thirds. I did not try it.
 
 One bug appeared only without the gate. On a ring of 300 firms, walks carried a dead end of the unfinished plan around the ring as fast as the reports that reopened it, so no
 walk ever closed the loop. A walk now waits two hops at a node that a backtrack has just made a dead end.
+After that change, the rings of 70 firms on 500 ms links (bug 510) reached 90% in 32 of 32 seeds; before it, the worst of 8 was at 81 to 86%.
 
 ## Liars
 
@@ -84,7 +85,7 @@ walk ever closed the loop. A walk now waits two hops at a node that a backtrack 
 - **Dead ends.** Both ends of a link time it, because a firm that swallows pushes strands a path behind it, not before it. The model's 40 to 80 s fired on honest links in three
   ways: before a lost claim had timed out, between the attempts of a failing lift, and while a slow plan was still moving elsewhere. Each exclusion restarted that plan, so it never ended.
   Hence 60 to 90 s, the exemption after a claim, and the `Planning` flood. A liar can forge that flood, which delays its exclusion by up to 600 s.
-- With 1% of 300 firms swallowing every push, 6 of 10 seeds end at 62 to 88%, and with returns from just above about 1 of 3. One such firm among 50 causes a miss in 0 to 2 of 10 seeds. Each liar's links are found one after the other, while earlier exclusions end.
+- With 1% of 300 firms swallowing every push, 6 of 10 seeds end at 62 to 88%, and with returns from just above 2 of 20 (32 and 88%). One such firm among 50 causes a miss in 0 to 2 of 10 seeds. Each liar's links are found one after the other, while earlier exclusions end.
 
 ## What failed
 

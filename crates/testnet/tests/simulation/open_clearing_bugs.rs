@@ -1,4 +1,4 @@
-//! The known ways in which clearing misses its promises. Each test asserts the promise, and is expected to fail.
+//! The known ways in which clearing misses its promises. Each test asserts the promise, and fails while its bug is open.
 
 use std::time::Duration;
 
@@ -19,7 +19,6 @@ fn find_min_score(seed_count: u64, measure: impl Fn(u64) -> f64 + Send + Sync) -
 }
 
 #[test]
-#[should_panic(expected = "bug 510")]
 fn long_loops_on_very_slow_links_converge_in_time() {
     let percent = find_min_score(8, |seed| {
         let shortcuts = (2..70).step_by(5).map(|firm| (firm, firm - 2));
@@ -66,8 +65,9 @@ fn slow_disk_holds_the_other_edges_for_at_most_ten_seconds() {
 #[test]
 #[should_panic(expected = "bug 515")]
 fn firms_that_return_every_push_from_just_above_do_not_stop_a_large_network() {
-    let percent = find_min_score(8, |seed| measure_score_with_returned_pushes(seed, 300, |level| level + 25));
-    assert!(percent >= 90.0, "bug 515: {percent:.1}%");
+    // About one seed in ten misses P5.
+    let scores = (1..=60).into_par_iter().map(|seed| measure_score_with_returned_pushes(seed, 300, |level| level + 25));
+    assert_eq!(scores.find_any(|&percent| percent < 90.0), None, "bug 515");
 }
 
 #[test]
