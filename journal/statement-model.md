@@ -39,9 +39,10 @@ log's lifts, which do not come from the same report.
 | After that fix, two opposite credits cancelled in steps of their difference, one entry each. The ledger's property test found it | 1 of 28,000 runs | Typed credit is no longer deducted from the opposite credit |
 | A credit note that a limit had refused was later answered as saved, and never booked | 1 of 1,500 | It counts as absorbed only if a statement has its day. Another tester found it too |
 | A queued decision about a bank row was refused, because an earlier queued payment had ended the announcement that it quoted | 1 of 5,000 | Such a payment ignores the ended announcement |
-| On an account without a posted day, other money that closes the announced invoice ends the announcement while its transfer is on its way | 3 of 1,500 | **Open**, bug 5101 |
+| On an account without a posted day, other money that closes the announced invoice ends the announcement while its transfer is on its way | 3 of 1,500 | **Open**, bug 5301 |
+| The debtor announces one part payment of an invoice and reports another as a debit. A false export deducts only one, which counts for both reports | 1 of 32,500 | **Open**, bug 5302. It was found after the code freeze |
 
-Bug 5101 is the behaviour of 0.4.0 for typed accounts. A payment that closes an announced invoice without quoting the announcement is usually that money, and no
+Bug 5301 is the behaviour of 0.4.0 for typed accounts. A payment that closes an announced invoice without quoting the announcement is usually that money, and no
 input says when it is not. Keeping the hold would stop clearing after each such payment until the debtor releases it. For a credit note the hold could stay, which I did
 not change. The oracle therefore forgets a debtor's report on such an account at the next booked credit, and after the documented 14 days. With `is_strict` it does not,
 and `debtor_report_outlasts_other_credits_without_a_posted_day` is expected to fail. One posted day ends this limit.
@@ -51,6 +52,7 @@ The oracle or the owner was wrong in these cases:
 - A typed invoice is posted with `books` whatever its date, unlike a row. It is not clearable, and the next export closes it, so the balance is exact only from then on.
 - A dispute lowers the account's bound only as far as that bound has its invoice: not if no export lists it, and not by what a false export has added.
 - A payment of several invoices bounds each of them only while it is pending. This was so from the start, because a source may allocate it in another way.
+- An export that omits an invoice dated after its posted day has not lowered it, so a later listing needs no approval (4 of 32,500).
 - The owner matched a question to the wrong one of two equal events, and recorded an import's own pending credit.
 
 ## The ledger's open limits, as a second reader
@@ -63,6 +65,17 @@ The oracle or the owner was wrong in these cases:
 | A statement's credit is never negative | A fault: a true export left a wrong balance. No item could take the difference, so such a statement is refused with its cause |
 
 ## Results
+
+**The target of 100,000 fresh seeds in memory is not met.** A history takes about 50 ms of CPU, and the machine was saturated. The runs used builds from before the
+last changes to the planners, on which only the default seeds have run.
+
+| Run | Seeds | Failures | Requests | Kills; restores; empty disks; absences | Clearable, % of debt | Set off; by lifts, % of volume |
+|---|---|---|---|---|---|---|
+| Memory, from 1,000,000 | 15,000 | 1: the refused queued decision, since fixed | 1,207,958 | 21,201; 9,940; 6,722; 17,661 | 33 | 26; 16 |
+| Memory, from 2,000,000 | 32,500 | 5: bug 5302, and 4 errors of the oracle, which pass since its correction | 2,622,565 | 45,452; 21,096; 14,058; 38,065 | 33 | 26; 16 |
+| Processes, from 1,000,000 | 1,000 | 0 | 90,912 | 1,840; 462; 297; 805 | 34 | 16; 10 |
+
+The fix of the queued decision entered the run on processes about halfway. The oracle detects each of the 13 mutations in `mutations.rs` within 30 seeds.
 
 Item 3, with the assumed payment days of the design, weekly exports, no report of the debtor and 1,000 fresh seeds of 180 days: 0.16% of the volume is set off
 on invoices for which a transfer has left the debtor, against 3.42% without windows, and 86% of that volume clears. Lifts are drawn on about 27% of the days.

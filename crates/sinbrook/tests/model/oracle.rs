@@ -86,12 +86,15 @@ impl Oracle {
         *listed = Some((books.version, books.get_gross_open(index))).max(*listed);
     }
 
-    pub fn add_export(&mut self, books: Rc<Books>, is_false: bool) {
+    pub fn add_export(&mut self, account: &Account, books: Rc<Books>, is_false: bool) {
         for index in (0..books.open.len()).filter(|&index| books.has_event(index)) {
             let (facts, open) = (&mut self.facts[index], books.get_gross_open(index));
-            let is_stated = books.open[index] > 0 || facts.lowest_open.is_some();
+            // An export states nothing about an omitted invoice that is dated after its posted day.
+            let is_closed = facts.lowest_open.is_some() && account.events[index].day <= books.posted_through;
             facts.is_sent |= books.open[index] > 0;
-            facts.lowest_open = is_stated.then(|| facts.lowest_open.map_or(open, |lowest| lowest.min(open)));
+            if books.open[index] > 0 || is_closed {
+                facts.lowest_open = Some(facts.lowest_open.map_or(open, |lowest| lowest.min(open)));
+            }
             if !is_false {
                 (facts.is_booked, facts.is_exported) = (true, true);
                 self.add_row(index, &books);

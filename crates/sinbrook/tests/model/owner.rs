@@ -522,7 +522,8 @@ impl History<'_> {
             .map(|(account, books)| self.accounts[account].format_open_items(ACCOUNTS[account].1, &books));
         let query = format!("side=receivables&{}", format_attestation(posted_through, export_number));
         self.send_request(firm, Request::Import(query, LIST_HEADER.to_owned() + &String::from_iter(rows)))?;
-        accounts.for_each(|(account, books)| self.oracles[account].add_export(books, is_false));
+        accounts
+            .for_each(|(account, books)| self.oracles[account].add_export(&self.accounts[account], books, is_false));
         self.firms[firm].posted_through = posted_through;
         self.add_count("exports", 1);
         Ok(())

@@ -91,6 +91,17 @@ fn payment_that_records_a_bank_row_may_quote_an_ended_announcement() {
 }
 
 #[test]
+#[should_panic(expected = "bug 5302")]
+fn false_statement_hides_neither_an_announcement_nor_a_debit_of_one_invoice() {
+    let mut log = create_books_log();
+    log.issue_valid(BUYER, build_hold(100, HoldReason::Payment, &["A"]));
+    log.issue_valid(BUYER, build_pending(OwnDebit, 100, 105, &["A"]));
+    log.set_day(105);
+    log.issue_statement(build_header(105), &[("A", 300), ("B", 500)]).unwrap();
+    assert_eq!(log.get_debt(), [800, 700], "bug 5302");
+}
+
+#[test]
 fn question_lasts_until_a_document_with_its_number_decides_it() {
     let invoice = DocumentBody::Invoice { amount: Amount(100), issue_date: Some(Date(96)), due_date: None };
     let cases = [
