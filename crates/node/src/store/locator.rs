@@ -36,7 +36,7 @@ pub(super) fn import_copy(connection: &Connection, data_directory: &Path) -> Res
     let Some(copy) = read_copy(data_directory) else { return Ok(()) };
     let mut statement = connection.prepare("SELECT value FROM records WHERE key = ?")?;
     let own = statement.query_and_then([LOCATOR_KEY], |row| decode_record::<Locator>(row, 0))?.next().transpose()?;
-    if own.unwrap_or_default().changed_at < copy.changed_at {
+    if own.is_none_or(|own| own.changed_at < copy.changed_at) {
         apply_writes(connection, list_seed_writes(copy))
     } else {
         Ok(())

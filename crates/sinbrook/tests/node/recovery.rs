@@ -302,12 +302,13 @@ fn both_owners_learn_of_conflicting_logs() {
 
 /// A firm whose partners all run release 0.4.0 has no holder either.
 #[test]
-#[should_panic(expected = "bug 5401")]
 fn firm_without_holders_keeps_the_addresses_of_its_partners_after_losing_the_ledger() {
     let ([mut node, mut peer], trustline) = launch_pair_without_holders();
+    let read_copy = || fs::read_to_string(node.data_directory.join("holders.json")).unwrap_or_default();
+    wait_until("holders.json has the peer's address", || read_copy().contains(&peer.public_key.to_string()));
     peer.stop(Signal::KILL);
     node.stop(Signal::TERM);
     take_ledger(&node);
     node.start();
-    assert!(node.get_trustline(trustline).is_ok(), "bug 5401: the node has no partner to dial");
+    assert!(node.get_trustline(trustline).is_ok(), "the node has no partner to dial");
 }

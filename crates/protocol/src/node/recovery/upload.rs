@@ -295,6 +295,11 @@ impl Node {
             let prefix = format_setting_key(PEER_KEY_SECTION, "");
             settings = self.effects.archive.read_records(&prefix, &get_prefix_end(&prefix), MAX_LOCATOR_BLOCKS);
         }
+        // A firm that has never had a holder sends no locator. Its local copy then names the partners to dial.
+        if self.recovery.locator.changed_at == Time::default() {
+            let prefix = format_setting_key(ADDRESS_SECTION, "");
+            settings.extend(self.effects.archive.read_records(&prefix, &get_prefix_end(&prefix), PAGE_RECORD_COUNT));
+        }
         let holders = views.iter().map(|view| (view.record.peer_key, view.record.dial_address.clone())).collect();
         (self.recovery.locator.holders, self.recovery.locator.settings) = (holders, settings);
         if self.seal_locator() {
