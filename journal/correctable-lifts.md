@@ -93,3 +93,18 @@ After that change, the rings of 70 firms on 500 ms links (bug 510) reached 90% i
 - A later dead-end deadline for links with a recent commit: 5 misses of 20 instead of 7, within the noise.
 - No unsolicited backtracks while small amounts wait: 530 messages instead of 544, and the median cycle waited 515 s instead of 282.
 - Three times fewer walks: 518 messages, and 680 s.
+
+## The merged build on fresh workloads
+
+Commit 93715ee2 and release 0.4.0, on workloads of seed 9201 that no tuning had seen. [Performance](../docs/performance.md#a-working-day) has the
+eight days. Correctable lifts win each day score by 13 to 27 points, so they stay. Three results are worse than the runs above suggested:
+
+- With binding limits for a whole day, an invoice costs 2,894 messages and 110 lift hops, against 561 and 19, for 2.5% fewer refusals. 56% of the cancelled amount
+  is restored. Near limits no small amount waits, so each batch corrects the whole day again. That was not traced further.
+- With 30% and 40% of the firms off, the scores are 87.1 and 68.3%, below the targets of 88 and 74%. The exact solver of the online firms gets only 88.7 and 70.7% on
+  these two days. They also cost 988 and 810 messages per invoice.
+- A day that is compressed to 240 s scores 38.9% on 2,000 real processes and 11.1% in the simulator, where the solver gets 82.4%. P1 to P5 hold in both, with
+  30% of the firms off and 100 further kills, pauses and cuts. The batch period and the wait for small amounts do not shrink with the day, so it has about four batches, and
+  I expect that their timing decides the score. The gap of 28 points is not explained. A day of 180 s with 300 firms had 78.7 against 72.9%.
+
+A backlog of `hubs` with 20,000 firms reaches 90% in 4.5 s and 99% in 9.1 s, ends at 99.8%, and is silent after 210 s.

@@ -1,6 +1,6 @@
 # Honest networks end at 70 to 90%
 
-**Status:** partly fixed
+**Status:** ended by [correctable lifts](../correctable-lifts.md). In release 0.4.0: partly fixed
 
 **Found by:** earlier journal entries, written by models, and fresh campaign seeds.
 
