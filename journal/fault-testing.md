@@ -4,6 +4,51 @@ The problem: the node holds real money, and several lift rules matter once in a 
 real processes take seconds per fault and do not replay. All timings here are from a 32-core machine that eight other
 builds and experiments were using, at load averages of 25 to 700.
 
+## Ledger version 7 on real processes
+
+A model that wrote none of this code recorded what clients sent and got back, and replayed each log with its own arithmetic. It
+used the API, the commands and the files of a data directory. Dev builds ran on three shared cores, at load averages of 40 to 100.
+
+| Promise | Check |
+|---|---|
+| P1 | Equal logs. A `saved` document is in them once, a refused or withdrawn one is not, and a `queued` one is saved or listed as refused. Each shown head and the feed match the log |
+| P2 | After every entry, no exposure rises beyond its limit, counting cancels and restores. A restore stays within an upper bound of the provisional amount before its cut-off |
+| P3, P4 | A committed lift is one loop with one amount, and cancels more edges than it restores. No unlocked lift commits. Reservations end within 33 s of the healing |
+| P5 | 90% of the remaining circulation is cancelled within 600 s |
+| A set-off is final | No remainder rises. After the last cut-off nothing is provisional, and the remainders add up to the balance |
+| One failure on 12 hops | The other edges are settled or unlocked within 10 s |
+| Recovery | A node resumes without a person, with its saved invoices, outbox, blocks, write-offs, withdrawals and clearing switch |
+
+The checker detects each of ten corruptions of a record. It does not model which invoice a credit pays, holds' amounts or imports.
+
+| Run | Size | Result |
+|---|---|---|
+| Every typed document under 19 kinds of faults, 8 to 40 firms | 10 runs, one without faults: 144,566 answers, 553 faults, 1,740 committed lifts, 759 of them with restores | No broken promise. One node stopped cleanly while it was paused, at the moment its shell ended; we take that for a SIGHUP |
+| A fault in a lift of 12 hops, for 30 s | 16 trials | All edges or none; the others free after at most 8.6 s |
+| The same with two restores, which documents, limits and the cut-off meet | 17 trials | No wrong amount. One edge stayed locked, below |
+| Two or three failures for six days | 8 trials | No split |
+| 8 kinds of loss, with holders that are up, away, rolled back or empty | 64 cases | 62 passed. The other two admitted a blocked key while all holders were off |
+| Upgrade from 0.4.0, one node at a time, with power losses during migrations | 3 runs of 8 nodes; 3 upgrades inside a lift | No document lost or stalled. One feed cursor expired, probably by a power loss while the books were rebuilt |
+| The scripts of earlier bugs, without imports | 88 | 84 pass, some after changes for encrypted backups, new tokens and the deleted waits. Four expect final lifts, a dispute that waits, or no question after a lost ledger |
+
+The random runs found nothing. Every find came from asking what 0.4.0's side files had kept when `ledger.sqlite*` was lost:
+
+| Find | Outcome |
+|---|---|
+| A withdrawn invoice was saved after an old ledger, since its only holder had been off | Fixed by [`decisions.jsonl`](one-database.md#the-files-that-remain) |
+| The same after the restore of a backup | Fixed: a document that no record covers waits for the owner |
+| A blocked key got an invoice saved after an old ledger with absent holders, or an empty one beside partners on 0.4.0 | Fixed by `decisions.jsonl`. It remains for an old copy of the whole directory whose holders are all off |
+| A node that listens behind NAT never came back from an empty ledger, and others answered 503 until a peer dialed | Fixed: every node writes `holders.json`, which lists the partners if there has never been a holder |
+| A restart ended the report that both ends had lost entries | Fixed: it lasts 30 days |
+
+These remain:
+
+- After a lost ledger, a node saves nothing while two of its three holders are off, and one without a holder waits for `clearing on`.
+- Refusals are lost with the ledger. The clients had read all 536 of those in the feed before.
+- If all clocks jump by 19 hours just after a node of an open lift fails, one edge between running nodes can stay locked until it
+  returns: 6 of 10 trials, and 0 of 5 without the jump. We take the jump for a pause of every node, which is more than one failure.
+  The likely cause is that a recovered lift only passes unlocks on.
+
 ## The checker
 
 It has two stages because no host of a large test network has every log. The first reduces one end's log, together with
@@ -248,7 +293,7 @@ guessed that it might be a sync to save. That was wrong, as the section above sh
 
 ## The two limits
 
-**A false Cancel.** We found no way to close it while the other edges are released within 10 s. When node X is away, the
+**A false Cancel.** [Unlocking](unlocked-reservations.md) has since closed this. At the time, we found no way to close it while the other edges are released within 10 s. When node X is away, the
 arcs on its two sides can reach each other only through the dishonest node, and each must settle for good without X. So they can be told
 different things, and one of X and its neighbours pays.
 
