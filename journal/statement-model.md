@@ -75,6 +75,8 @@ last changes to the planners, on which only the default seeds have run.
 | Memory, from 2,000,000 | 32,500 | 5: bug 5302, and 4 errors of the oracle, which pass since its correction | 2,622,565 | 45,452; 21,096; 14,058; 38,065 | 33 | 26; 16 |
 | Processes, from 1,000,000 | 1,000 | 0 | 90,912 | 1,840; 462; 297; 805 | 34 | 16; 10 |
 
+On commit 27c78101, which has all changes to the planners, 35,000 further seeds from 88,000,000 pass in memory.
+
 The fix of the queued decision entered the run on processes about halfway. The oracle detects each of the 13 mutations in `mutations.rs` within 30 seeds.
 
 Item 3, with the assumed payment days of the design, weekly exports, no report of the debtor and 1,000 fresh seeds of 180 days: 0.16% of the volume is set off

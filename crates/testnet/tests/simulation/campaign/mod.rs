@@ -414,6 +414,34 @@ fn blocked_keys_beside_other_faults_break_no_promise_and_split_no_lift() {
     assert!(run_campaign(NetworkSize::Small, &[Severity::BlockedKeys])["committed lifts"] > 0);
 }
 
+fn run_small_seed(seed: u64, severity: Severity) {
+    Scenario::new(seed, NetworkSize::Small, &[severity], 1).run().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "was answered as saved and is missing")]
+fn trustline_continues_after_a_copy_of_its_sequencer_has_refused_a_proposal() {
+    run_small_seed(78_002_404, Severity::BlockedKeys);
+}
+
+#[test]
+#[should_panic(expected = "is still provisional")]
+fn no_amount_is_provisional_after_the_last_cut_off_of_seed_78000620() {
+    run_small_seed(78_000_620, Severity::Overdue);
+}
+
+#[test]
+#[should_panic(expected = "have timers")]
+fn network_of_seed_78002925_falls_silent() {
+    run_small_seed(78_002_925, Severity::BlockedKeys);
+}
+
+#[test]
+#[should_panic(expected = "P5")]
+fn network_of_seed_50001588_clears_90_percent() {
+    run_small_seed(50_001_588, Severity::BlockedKeys);
+}
+
 #[test]
 fn random_faults_in_large_networks_break_no_promise() {
     assert!(run_campaign(NetworkSize::Large, WORKING_WEEK)["committed lifts"] > 0);
