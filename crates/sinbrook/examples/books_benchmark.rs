@@ -12,11 +12,11 @@ use jiff::ToSpan;
 use jiff::civil::Date;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use sinbrook_books::calendar::{read_wall_clock, to_civil_date};
-use sinbrook_node::api::MAX_BATCH_ITEMS;
-use sinbrook_node::client::Client;
-use sinbrook_node::service::SourceStatus;
+use sinbrook_client::Client;
+use sinbrook_formats::calendar::{read_wall_clock, to_civil_date};
 use sinbrook_protocol::{Amount, TrustlineId};
+use sinbrook_server::api::MAX_BATCH_ITEMS;
+use sinbrook_service::SourceStatus;
 
 const CUSTOMER_COUNT: usize = 2_700;
 const SUPPLIER_COUNT: usize = 300;

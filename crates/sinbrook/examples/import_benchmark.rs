@@ -19,11 +19,11 @@ use std::{fs, thread};
 use anyhow::{Context, Result, ensure};
 use jiff::ToSpan;
 use serde_json::{Value, json};
-use sinbrook_books::calendar::{read_wall_clock, to_civil_date};
-use sinbrook_node::api::trustlines::Trustline;
-use sinbrook_node::client::Client;
-use sinbrook_node::config::load_identity;
+use sinbrook_client::Client;
+use sinbrook_formats::calendar::{read_wall_clock, to_civil_date};
 use sinbrook_protocol::{Amount, Signer};
+use sinbrook_server::api::trustlines::Trustline;
+use sinbrook_store::config::load_identity;
 
 const ITEM_COUNT: usize = 100_000;
 /// The customers that start at the same time.

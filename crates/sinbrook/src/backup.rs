@@ -9,8 +9,8 @@ use std::task::Poll;
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use serde_json::json;
-use sinbrook_node::backup::{BackupError, Encryption, PendingBackup};
-use sinbrook_node::restore::{Restoration, restore_backup};
+use sinbrook_store::backup::{BackupError, Encryption, PendingBackup};
+use sinbrook_store::restore::{Restoration, restore_backup};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::testnet::block_on;

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::bail;
-use sinbrook_node::client::{Client, ClientError, DEFAULT_TIMEOUT_SECONDS};
+use sinbrook_client::{Client, ClientError, DEFAULT_TIMEOUT_SECONDS};
 
 /// The health check gets this fraction of the timeout, which must be long enough for the largest import.
 const HEALTH_TIMEOUT_DIVISOR: u64 = 15;

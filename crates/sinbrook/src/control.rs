@@ -3,13 +3,13 @@
 use anyhow::Context;
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::{Value, json};
-use sinbrook_books::report::settings::SetOffControl;
-use sinbrook_node::api::clearing::Clearing;
-use sinbrook_node::api::clearing_state::TrustlineClearing;
-use sinbrook_node::api::terms::SetOffChange;
-use sinbrook_node::api::trustlines::{Trustline, TrustlineSide};
-use sinbrook_node::clearing::ClearingHours;
 use sinbrook_protocol::ledger::SET_OFF_CLAUSE;
+use sinbrook_reports::settings::SetOffControl;
+use sinbrook_server::api::clearing::Clearing;
+use sinbrook_server::api::clearing_state::TrustlineClearing;
+use sinbrook_server::api::terms::SetOffChange;
+use sinbrook_server::api::trustlines::{Trustline, TrustlineSide};
+use sinbrook_store::clearing::ClearingHours;
 
 use crate::action::{ActionArguments, PeerArguments};
 

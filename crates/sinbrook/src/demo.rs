@@ -3,8 +3,8 @@
 use std::net::{Ipv4Addr, UdpSocket};
 
 use anyhow::{Context, ensure};
-use sinbrook_node::api::web::format_page_link;
-use sinbrook_testnet::generate::{GenerateOptions, Shape, generate_workload};
+use sinbrook_server::api::web::format_page_link;
+use sinbrook_simulator::generate::{GenerateOptions, Shape, generate_workload};
 use sinbrook_testnet::network::{DEFAULT_BASE_PORT, Network, NetworkOptions, wait_for_signal};
 use sinbrook_testnet::run::{RunOptions, run_workload};
 

@@ -5,9 +5,9 @@ use clap::{Args, Subcommand};
 use jiff::civil::Date;
 use serde::Serialize;
 use serde_json::{Value, json};
-use sinbrook_node::client::ClientError;
-use sinbrook_node::service::ErrorCode;
+use sinbrook_client::ClientError;
 use sinbrook_protocol::Amount;
+use sinbrook_service::ErrorCode;
 
 use crate::action::{ActionArguments, PeerArguments};
 use crate::listing::{ListArguments, format_cell};

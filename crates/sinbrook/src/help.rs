@@ -28,6 +28,10 @@ pub fn group_subcommands(command: Command) -> Command {
     let width = command.get_subcommands().map(|subcommand| subcommand.get_name().len()).max().unwrap_or(0);
     let mut template = String::from("{about-with-newline}\n{usage-heading} {usage}\n");
     for (heading, names) in GROUPS.into_iter().chain([(LAST_HEADING, &*other_names)]) {
+        // A build without the feature `testnet` lacks a whole group.
+        if names.split(' ').all(|name| command.find_subcommand(name).is_none()) {
+            continue;
+        }
         template += &format!("\n{header}{heading}:{header:#}\n");
         for name in names.split(' ') {
             let about = command.find_subcommand(name).and_then(Command::get_about).map(StyledStr::to_string);

@@ -5,11 +5,11 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use sinbrook_node::config::{self, Config, ConfigError};
-use sinbrook_node::initialization::{Initialization, initialize_data_directory};
-use sinbrook_node::phrase::RecoveryPhrase;
-use sinbrook_node::random::generate_random_bytes;
+use sinbrook_platform::random::generate_random_bytes;
 use sinbrook_protocol::currency::get_decimal_count;
+use sinbrook_store::config::{self, Config, ConfigError};
+use sinbrook_store::initialization::{Initialization, initialize_data_directory};
+use sinbrook_store::phrase::RecoveryPhrase;
 
 /// Ports below the range from which Linux assigns ports to outbound sockets.
 const DEFAULT_PORTS: Range<u16> = 20_000..32_000;

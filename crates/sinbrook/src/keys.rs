@@ -2,10 +2,10 @@
 
 use clap::Subcommand;
 use serde_json::json;
-use sinbrook_node::api::keys::OwnKeys;
-use sinbrook_node::own_key::{NewKey, ReplaceKeyError, replace_key_offline};
-use sinbrook_node::store::StoreError;
 use sinbrook_protocol::{PublicKey, TrustlineId};
+use sinbrook_server::api::keys::OwnKeys;
+use sinbrook_service::own_key::{NewKey, ReplaceKeyError, replace_key_offline};
+use sinbrook_store::database::StoreError;
 
 use crate::action::{ActionArguments, PeerArguments, ask_confirmation, find_trustline};
 

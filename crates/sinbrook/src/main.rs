@@ -5,6 +5,7 @@ mod addresses;
 mod backup;
 pub mod connection;
 mod control;
+#[cfg(feature = "testnet")]
 mod demo;
 mod documents;
 mod help;
@@ -19,10 +20,14 @@ mod payments;
 mod recovery;
 mod report;
 mod run;
+#[cfg(feature = "testnet")]
 mod scenario;
+#[cfg(feature = "testnet")]
 mod simulate;
 mod source;
+#[cfg(feature = "testnet")]
 mod suite;
+#[cfg(feature = "testnet")]
 mod testnet;
 mod trustlines;
 
@@ -42,8 +47,10 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     /// Start a small network, clear its debt, and leave it running to explore
+    #[cfg(feature = "testnet")]
     Demo(demo::Arguments),
     /// Run a failure at scale or the headline workload on real processes, and say what held
+    #[cfg(feature = "testnet")]
     Scenario(scenario::Arguments),
     /// Create a firm's data directory
     Init(init::Arguments),
@@ -57,8 +64,10 @@ enum Command {
     Source(source::Command),
     /// Generate workloads and run them on real node processes
     #[command(subcommand)]
+    #[cfg(feature = "testnet")]
     Testnet(testnet::Command),
     /// Run a workload in the deterministic simulator
+    #[cfg(feature = "testnet")]
     Simulate(simulate::Arguments),
     #[command(flatten)]
     Invitations(invitations::Command),
@@ -91,14 +100,18 @@ enum Command {
 
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        #[cfg(feature = "testnet")]
         Command::Demo(arguments) => demo::run_command(arguments),
+        #[cfg(feature = "testnet")]
         Command::Scenario(arguments) => scenario::run_command(arguments),
+        #[cfg(feature = "testnet")]
         Command::Testnet(command) => testnet::run_command(command),
         Command::Init(arguments) => init::run_command(arguments),
         Command::Page(arguments) => page::run_command(arguments),
         Command::Import(arguments) => import::run_command(arguments),
         Command::Source(command) => source::run_command(command),
         Command::Run(arguments) => run::run_command(arguments),
+        #[cfg(feature = "testnet")]
         Command::Simulate(arguments) => simulate::run_command(arguments),
         Command::Invitations(command) => invitations::run_command(command),
         Command::Trustlines(command) => trustlines::run_command(command),
@@ -110,7 +123,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Recovery(command) => recovery::run_command(command),
         Command::Backup(command) => backup::run_command(command),
         Command::Report(command) => report::run_command(command),
-        Command::Openapi => Ok(writeln!(io::stdout(), "{:#}", sinbrook_node::api::openapi::build_document())?),
+        Command::Openapi => Ok(writeln!(io::stdout(), "{:#}", sinbrook_server::api::openapi::build_document())?),
         Command::Completion { shell } => print_completion(shell),
     }
 }

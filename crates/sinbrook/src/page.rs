@@ -3,8 +3,8 @@
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use sinbrook_node::api::web::format_page_link;
-use sinbrook_node::config::Config;
+use sinbrook_server::api::web::format_page_link;
+use sinbrook_store::config::Config;
 
 /// The arguments of `sinbrook page`.
 #[derive(clap::Args)]

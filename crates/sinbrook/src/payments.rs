@@ -7,11 +7,11 @@ use clap::{Args, Subcommand};
 use jiff::civil::Date;
 use serde::Serialize;
 use serde_json::{Value, json};
-use sinbrook_books::import::FormatOptions;
-use sinbrook_books::import::bank::parse_statement;
-use sinbrook_node::api::Batch;
-use sinbrook_node::service::PostedDay;
+use sinbrook_formats::import::FormatOptions;
+use sinbrook_formats::import::bank::parse_statement;
 use sinbrook_protocol::Amount;
+use sinbrook_server::api::Batch;
+use sinbrook_service::PostedDay;
 
 use crate::action::{ActionArguments, ask_confirmation};
 use crate::documents::{RaiseLimit, add_advice};

@@ -8,9 +8,9 @@ use clap::{Args, Subcommand, ValueEnum};
 use jiff::civil::Date;
 use serde::Serialize;
 use serde_json::{Value, json};
-use sinbrook_books::report::verify_statement;
-use sinbrook_node::client::ExportHeaders;
-use sinbrook_node::signed_total::{FirmTotal, TotalSum};
+use sinbrook_client::ExportHeaders;
+use sinbrook_reports::verify_statement;
+use sinbrook_service::signed_total::{FirmTotal, TotalSum};
 
 use crate::action::find_trustline;
 use crate::connection::ConnectionArguments;
@@ -352,7 +352,7 @@ fn create_partial_file(output: &Path) -> anyhow::Result<tempfile::NamedTempFile>
     ensure!(is_replaceable, "--output {} is not a regular file", output.display());
     let output = std::path::absolute(output)?;
     let output_directory = output.parent().unwrap_or(&output);
-    Ok(tempfile::NamedTempFile::with_prefix_in(sinbrook_node::files::PARTIAL_PREFIX, output_directory)?)
+    Ok(tempfile::NamedTempFile::with_prefix_in(sinbrook_platform::files::PARTIAL_PREFIX, output_directory)?)
 }
 
 fn write_statement(arguments: StatementArguments) -> anyhow::Result<()> {

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use sinbrook_node::process::{RunOptions, run_node};
+use sinbrook_server::process::{RunOptions, run_node};
 
 use crate::log_writer::{LogWriter, is_log_writable};
 

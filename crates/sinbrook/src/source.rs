@@ -2,9 +2,9 @@
 
 use jiff::civil::Date;
 use serde_json::{Value, json};
-use sinbrook_node::api::{Batch, Receipt, SaveState};
-use sinbrook_node::service::SourceStatus;
 use sinbrook_protocol::ledger::Source;
+use sinbrook_server::api::{Batch, Receipt, SaveState};
+use sinbrook_service::SourceStatus;
 
 use crate::action::{ActionArguments, PeerArguments};
 

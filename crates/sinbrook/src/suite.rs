@@ -7,8 +7,8 @@ use anyhow::{Context, ensure};
 use clap::builder::PossibleValuesParser;
 use clap::{Args, FromArgMatches};
 use serde_json::Value;
-use sinbrook_testnet::generate::{GenerateOptions, generate_workload};
-use sinbrook_testnet::report::Report;
+use sinbrook_simulator::generate::{GenerateOptions, generate_workload};
+use sinbrook_simulator::report::Report;
 
 use crate::listing::print_table;
 use crate::simulate::{SimulatorArguments, tune_allocator};

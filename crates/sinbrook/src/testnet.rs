@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use clap::builder::BoolishValueParser;
 use clap::{ArgAction, Subcommand};
-use sinbrook_testnet::generate::{GenerateOptions, generate_workload};
+use sinbrook_simulator::generate::{GenerateOptions, generate_workload};
+use sinbrook_simulator::workload::Workload;
 use sinbrook_testnet::network::{NetworkOptions, start_network, stop_network};
 use sinbrook_testnet::run::{RunOptions, run_workload};
-use sinbrook_testnet::workload::Workload;
 
 use crate::suite;
 

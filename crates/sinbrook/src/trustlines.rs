@@ -3,10 +3,10 @@
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use serde_json::{Value, json};
-use sinbrook_books::report::accounts::{DebtAccount, StatementSummary};
-use sinbrook_node::api::status::{SetOffShare, Status};
-use sinbrook_node::api::trustlines::Trustline;
 use sinbrook_protocol::Amount;
+use sinbrook_reports::accounts::{DebtAccount, StatementSummary};
+use sinbrook_server::api::status::{SetOffShare, Status};
+use sinbrook_server::api::trustlines::Trustline;
 
 use crate::action::{ActionArguments, PeerArguments};
 use crate::listing::{ListArguments, format_cell};

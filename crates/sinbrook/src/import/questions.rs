@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use anyhow::Context;
 use serde::Deserialize;
 use serde_json::Value;
-use sinbrook_books::import::plan::{Attestation, ImportSummary};
-use sinbrook_books::report::exports::ExportSummary;
+use sinbrook_reconciliation::import::{Attestation, ImportSummary};
+use sinbrook_reports::exports::ExportSummary;
 
 use super::Arguments;
 use crate::action::ask_confirmation;

@@ -6,15 +6,17 @@ use std::collections::BTreeMap;
 
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use sinbrook_books::calendar::to_protocol_date;
-use sinbrook_books::import::plan::{ImportContext, ImportOptions, plan_import};
-use sinbrook_books::import::{FormatOptions, RowError, bank, parse_file};
-use sinbrook_books::payments::{self, AccountLog, FirmView, LogReader, StatementOptions, Transfer, plan_statements};
-use sinbrook_books::report::ReportError;
-use sinbrook_node::service::BankOptions;
-use sinbrook_node::service::requests::DocumentRequest;
+use sinbrook_formats::calendar::to_protocol_date;
+use sinbrook_formats::import::{FormatOptions, RowError, bank, parse_file};
 use sinbrook_protocol::ledger::*;
 use sinbrook_protocol::{Amount, LinkId, Time, TrustlineId};
+use sinbrook_reconciliation::import::{ImportContext, ImportOptions, plan_import};
+use sinbrook_reconciliation::payments::{
+    self, AccountLog, FirmView, LogReader, StatementOptions, Transfer, plan_statements,
+};
+use sinbrook_reports::ReportError;
+use sinbrook_service::BankOptions;
+use sinbrook_service::requests::DocumentRequest;
 
 use crate::backend::{AccountView, Backend, InvoiceView, Request, Response};
 use crate::world::{ACCOUNTS, Cents, Day, FIRM_NAMES, Random, SetOffs, UNIT, get_date, parse_number};
@@ -282,7 +284,7 @@ impl MemoryBackend {
     fn issue_document(&mut self, firm: usize, link: usize, mut body: Value) -> Response {
         body["trustline_id"] = json!(get_id(link));
         let (views, logs, settings) = (self.list_views(firm), FirmLogs(self, firm), &self.firms[firm]);
-        let build_hold = |hold: sinbrook_node::service::requests::HoldRequest, reason| Document {
+        let build_hold = |hold: sinbrook_service::requests::HoldRequest, reason| Document {
             number: hold.number,
             body: DocumentBody::Hold { amount: hold.amount.unwrap(), reason, invoices: hold.invoices },
         };

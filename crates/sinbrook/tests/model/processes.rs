@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use sinbrook_node::client::Client;
+use sinbrook_client::Client;
 use tempfile::{NamedTempFile, TempDir};
 
 use crate::backend::{AccountView, Backend, InvoiceView, Request, Response};

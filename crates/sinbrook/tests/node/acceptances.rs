@@ -5,9 +5,9 @@ use std::net::{SocketAddr, TcpListener};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use sinbrook_node::client::ClientError;
-use sinbrook_node::contacts::Contacts;
+use sinbrook_client::ClientError;
 use sinbrook_protocol::{Amount, TrustlineId};
+use sinbrook_store::contacts::Contacts;
 
 use crate::data_directory::{edit_contacts, reset_directory, write_backup};
 use crate::disk_faults::DiskFaults;
@@ -140,7 +140,7 @@ fn repeated_invite_prints_an_invitation_that_can_be_accepted() {
 #[test]
 fn change_under_a_wrong_clock_does_not_extend_later_invitations() {
     let mut mill = TestNode::create("Mill");
-    let (now, year) = (sinbrook_node::calendar::read_wall_clock(), 365 * 86_400_000_000);
+    let (now, year) = (sinbrook_formats::calendar::read_wall_clock(), 365 * 86_400_000_000);
     edit_contacts(&mill, |contacts| _ = contacts.superseded_invitations.insert(TrustlineId([1; 16]), now.shift(year)));
     mill.start();
     for options in [&["invite"][..], &["invite", "--valid-days", "7"]] {

@@ -6,8 +6,8 @@ use std::path::Path;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use sinbrook_node::client::Client;
-use sinbrook_node::config::IDENTITY_FILE_NAME;
+use sinbrook_client::Client;
+use sinbrook_store::config::IDENTITY_FILE_NAME;
 use tempfile::tempdir;
 
 use crate::recovery::store_record;

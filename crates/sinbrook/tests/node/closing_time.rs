@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use sinbrook_node::api::status::Status;
-use sinbrook_node::api::trustlines::Trustline;
-use sinbrook_node::client::Client;
+use sinbrook_client::Client;
 use sinbrook_protocol::Amount;
-use sinbrook_testnet::workload::Workload;
+use sinbrook_server::api::status::Status;
+use sinbrook_server::api::trustlines::Trustline;
+use sinbrook_simulator::workload::Workload;
 
 use crate::invitations::launch_without_listener;
 use crate::proxy::Proxy;

@@ -9,9 +9,9 @@ use std::sync::mpsc;
 use rustix::net::{AddressFamily, SocketType};
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use sinbrook_node::process::raise_open_file_limit;
-use sinbrook_node::transport::DisconnectionCause;
+use sinbrook_engine::transport::DisconnectionCause;
 use sinbrook_protocol::{Digest, Identity, Signer, TrustlineId};
+use sinbrook_server::process::raise_open_file_limit;
 
 use crate::disk_faults::compile_library;
 use crate::invitations::{check_trustline, create_invitation, launch_without_listener};

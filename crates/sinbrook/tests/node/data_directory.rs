@@ -7,10 +7,10 @@ use std::path::PathBuf;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use sinbrook_node::config::{CONFIG_FILE_NAME, Config, IDENTITY_FILE_NAME, load_identity};
-use sinbrook_node::contacts::Contacts;
-use sinbrook_node::store::{Reader, Store};
 use sinbrook_protocol::{Amount, PublicKey, Signer, TrustlineId, wire};
+use sinbrook_store::config::{CONFIG_FILE_NAME, Config, IDENTITY_FILE_NAME, load_identity};
+use sinbrook_store::contacts::Contacts;
+use sinbrook_store::database::{Reader, Store};
 
 use crate::disk_faults::DiskFaults;
 use crate::format::{extract_fixture, load_node};

@@ -8,10 +8,10 @@ use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::{Value, json};
-use sinbrook_node::config::load_identity;
-use sinbrook_node::store::{Store, check_conversion};
 use sinbrook_protocol::storage::{Write, WriteBatch};
 use sinbrook_protocol::{LinkId, Signer, Time, TrustlineId};
+use sinbrook_store::config::load_identity;
+use sinbrook_store::database::{Store, check_conversion};
 use tempfile::TempDir;
 
 use crate::support::{TestNode, build_command, wait_for_agreement, wait_until};

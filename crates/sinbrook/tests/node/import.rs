@@ -4,12 +4,12 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use sinbrook_books::import::plan::ImportReport;
-use sinbrook_books::import::{ImportState, MAX_FILE_BYTES};
-use sinbrook_node::api::entries::EntryContent;
-use sinbrook_node::contacts::Invitation;
+use sinbrook_formats::import::{ImportState, MAX_FILE_BYTES};
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::SetOffTerms;
+use sinbrook_reconciliation::import::ImportReport;
+use sinbrook_server::api::entries::EntryContent;
+use sinbrook_store::contacts::Invitation;
 
 use crate::support::{TestNode, build_command, get_error, open_trustline, wait_for_agreement};
 

@@ -4,9 +4,9 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use sinbrook_node::client::Client;
-use sinbrook_node::config::Config;
+use sinbrook_client::Client;
 use sinbrook_protocol::{Amount, TrustlineId};
+use sinbrook_store::config::Config;
 
 use crate::support::{TestNode, get_error, open_trustline, wait_for_agreement, wait_until};
 
@@ -178,8 +178,8 @@ fn refuses_own_revoked_expired_and_foreign_currency_invitations() {
 
     // A request that takes longer than the validity is refused, so each attempt has more time.
     let create_expiring = |seconds: i64| {
-        let expires_at = sinbrook_node::calendar::read_wall_clock().shift(seconds * 1_000_000);
-        let request = json!({"expires_at": sinbrook_node::calendar::to_timestamp(expires_at)});
+        let expires_at = sinbrook_formats::calendar::read_wall_clock().shift(seconds * 1_000_000);
+        let request = json!({"expires_at": sinbrook_formats::calendar::to_timestamp(expires_at)});
         mill.client.post::<Value>("/v1/invitations", &request).ok()
     };
     let expiring = [2, 8, 32].into_iter().find_map(create_expiring).unwrap();

@@ -5,12 +5,12 @@ use std::io::Cursor;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use sinbrook_books::report::statement::verify_statement;
-use sinbrook_node::config::IDENTITY_FILE_NAME;
-use sinbrook_node::phrase::RecoveryPhrase;
-use sinbrook_node::signed_total::TotalSum;
-use sinbrook_node::transport::DisconnectionCause;
+use sinbrook_engine::transport::DisconnectionCause;
 use sinbrook_protocol::{Amount, TrustlineId};
+use sinbrook_reports::statement::verify_statement;
+use sinbrook_service::signed_total::TotalSum;
+use sinbrook_store::config::IDENTITY_FILE_NAME;
+use sinbrook_store::phrase::RecoveryPhrase;
 
 use crate::invitations::{check_trustline, create_invitation, launch_without_listener};
 use crate::relays::{join_relay, launch_relay, wait_for_cause};

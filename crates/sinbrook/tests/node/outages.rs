@@ -4,11 +4,11 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use sinbrook_node::calendar::read_wall_clock;
-use sinbrook_node::store::Store;
+use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::ledger::{Document, DocumentBody};
 use sinbrook_protocol::storage::{Write, WriteBatch};
 use sinbrook_protocol::{Amount, LinkId, TrustlineId};
+use sinbrook_store::database::Store;
 
 use crate::answers::{list_field, post_batch, restore_backup, stop_peer, write_backup};
 use crate::proxy::Proxy;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, prlimit};
 use serde_json::{Value, json};
-use sinbrook_node::transport::{ConnectionState, DisconnectionCause};
+use sinbrook_engine::transport::{ConnectionState, DisconnectionCause};
 use sinbrook_protocol::{Amount, TrustlineId};
 
 use crate::invitations::launch_without_listener;

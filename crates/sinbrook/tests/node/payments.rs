@@ -1,11 +1,11 @@
-//! Bank statements and their questions on real nodes. `sinbrook_books::payments` has the scenarios of each rule.
+//! Bank statements and their questions on real nodes. `sinbrook_reconciliation::payments` has the scenarios of each rule.
 
 use std::fs;
 
 use jiff::ToSpan;
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use sinbrook_node::calendar::{read_wall_clock, to_civil_date};
+use sinbrook_formats::calendar::{read_wall_clock, to_civil_date};
 use sinbrook_protocol::TrustlineId;
 
 use crate::answers::{list_field, restore_backup, stop_peer, write_backup};

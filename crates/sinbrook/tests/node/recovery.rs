@@ -6,9 +6,9 @@ use std::path::PathBuf;
 
 use rustix::process::{Resource, Rlimit, Signal, prlimit};
 use serde_json::{Value, json};
-use sinbrook_node::api::entries::{EntryContent, LogEntry};
-use sinbrook_node::store::LEDGER_FILE_NAME;
 use sinbrook_protocol::TrustlineId;
+use sinbrook_server::api::entries::{EntryContent, LogEntry};
+use sinbrook_store::database::LEDGER_FILE_NAME;
 
 use crate::invitations::launch_without_listener;
 use crate::support::{TestNode, create_pair, get_error, launch_pair, open_trustline, wait_for_agreement, wait_until};

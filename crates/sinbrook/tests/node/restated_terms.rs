@@ -2,8 +2,8 @@
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use sinbrook_node::contacts::Contacts;
 use sinbrook_protocol::{Amount, TrustlineId};
+use sinbrook_store::contacts::Contacts;
 
 use crate::data_directory::{reset_directory, write_backup};
 use crate::invitations::{create_invitation, launch_without_listener};
@@ -191,6 +191,7 @@ fn acceptance_keeps_a_dial_address_in_place_of_one_that_has_failed() {
     node.run_json(&["accept", &create_invitation(&inviter, &["--peer-address", own_address]), "--yes"]);
     wait_until("no acceptance waits", || Contacts::load(&node.data_directory).unwrap().acceptances.is_empty());
     wait_for_agreement(&node, &inviter, trustline);
-    let record = sinbrook_node::store::Reader::open(&node.data_directory).unwrap().read_trustlines().unwrap().remove(0);
+    let record =
+        sinbrook_store::database::Reader::open(&node.data_directory).unwrap().read_trustlines().unwrap().remove(0);
     assert_eq!(record.dial_address, working_address);
 }

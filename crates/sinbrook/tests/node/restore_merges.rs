@@ -5,9 +5,9 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
-use sinbrook_node::config::{CONFIG_FILE_NAME, Config, IDENTITY_FILE_NAME};
-use sinbrook_node::contacts::Contacts;
-use sinbrook_node::signed_total::{TotalError, TotalSum};
+use sinbrook_service::signed_total::{TotalError, TotalSum};
+use sinbrook_store::config::{CONFIG_FILE_NAME, Config, IDENTITY_FILE_NAME};
+use sinbrook_store::contacts::Contacts;
 
 use crate::data_directory::{is_successful, read_files, read_signing_key, reset_directory, write_backup};
 use crate::disk_faults::DiskFaults;

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use sinbrook_node::config::CONFIG_FILE_NAME;
 use sinbrook_protocol::TrustlineId;
+use sinbrook_store::config::CONFIG_FILE_NAME;
 
 use crate::data_directory::{read_files, reset_directory};
 use crate::invitations::{check_trustline, create_invitation, launch_without_listener};

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use jiff::ToSpan;
 use rustix::process::Signal;
 use serde_json::Value;
-use sinbrook_books::calendar::{read_wall_clock, to_civil_date};
+use sinbrook_formats::calendar::{read_wall_clock, to_civil_date};
 use sinbrook_protocol::{Amount, TrustlineId};
 
 use crate::import::run_import;

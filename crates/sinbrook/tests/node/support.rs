@@ -9,13 +9,13 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use sinbrook_node::api::entries::LogEntry;
-use sinbrook_node::api::status::Status;
-use sinbrook_node::api::trustlines::Trustline;
-use sinbrook_node::client::{Client, ClientError};
-use sinbrook_node::config::{Config, load_identity};
-use sinbrook_node::phrase::RecoveryPhrase;
+use sinbrook_client::{Client, ClientError};
 use sinbrook_protocol::{PublicKey, Signer, TrustlineId};
+use sinbrook_server::api::entries::LogEntry;
+use sinbrook_server::api::status::Status;
+use sinbrook_server::api::trustlines::Trustline;
+use sinbrook_store::config::{Config, load_identity};
+use sinbrook_store::phrase::RecoveryPhrase;
 use tempfile::TempDir;
 
 /// Only bounds a failing test.

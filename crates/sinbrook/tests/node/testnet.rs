@@ -8,12 +8,12 @@ use std::process::{Child, Command, Output, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use sinbrook_node::api::status::Status;
-use sinbrook_node::api::trustlines::Trustline;
-use sinbrook_node::client::Client;
+use sinbrook_client::Client;
 use sinbrook_protocol::Amount;
-use sinbrook_testnet::checker::Promise;
-use sinbrook_testnet::report::Report;
+use sinbrook_server::api::status::Status;
+use sinbrook_server::api::trustlines::Trustline;
+use sinbrook_simulator::checker::Promise;
+use sinbrook_simulator::report::Report;
 use tempfile::TempDir;
 
 use crate::support::{build_command, wait_until};

@@ -14,11 +14,11 @@ use axum::http::StatusCode;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sinbrook_protocol::wire::{decode, encode};
+use sinbrook_simulator::progress::{LINE_INTERVAL, Progress};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::mailbox::{FETCH_TIMEOUT, Mailbox, Response};
 use super::{Hosts, NetworkOptions, Share, wait_for_signal};
-use crate::progress::{LINE_INTERVAL, Progress};
 
 /// The coordinator replies in this step with the error that ends the work of all hosts.
 const ABORT_STEP: &str = "abort";

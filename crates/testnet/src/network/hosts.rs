@@ -5,11 +5,11 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use sinbrook_node::address::validate_dial_address;
+use sinbrook_simulator::workload::Workload;
+use sinbrook_store::address::validate_dial_address;
 use tokio::sync::watch;
 
 use super::NetworkOptions;
-use crate::workload::Workload;
 
 /// With more hosts than this, the coordinator is busy with their requests, and runs no node.
 const MAX_HOST_COUNT_WITH_NODES_ON_COORDINATOR: usize = 200;

@@ -20,28 +20,26 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use rayon::prelude::*;
-use rustix::process::Signal;
-use sinbrook_books::report::create_books;
-use sinbrook_node::config::{Config, ConfigError, load_identity};
-use sinbrook_node::files::build_private_options;
-use sinbrook_node::initialization::{InitializationError, initialize_data_directory};
-use sinbrook_node::process::raise_open_file_limit;
-use sinbrook_protocol::{PublicKey, Signer, TrustlineId};
-use tokio::signal::unix::{SignalKind, signal};
-
-use crate::progress::Progress;
-use crate::workload::{Reachability, Workload};
 use client::ApiClient;
 use exchange::Exchange;
+use futures_util::{StreamExt, TryStreamExt, stream};
 pub(crate) use hosts::Hosts;
-
 pub use node::Node;
 pub use options::{DEFAULT_BASE_PORT, NetworkOptions};
 use process::{NodeProcess, disable_address_randomization, raise_priority};
+use rayon::prelude::*;
+use rustix::process::Signal;
 pub(crate) use share::Share;
 pub use shutdown::stop_network;
+use sinbrook_platform::files::build_private_options;
+use sinbrook_protocol::{PublicKey, Signer, TrustlineId};
+use sinbrook_reports::create_books;
+use sinbrook_server::process::raise_open_file_limit;
+use sinbrook_simulator::progress::Progress;
+use sinbrook_simulator::workload::{Reachability, Workload};
+use sinbrook_store::config::{Config, ConfigError, load_identity};
+use sinbrook_store::initialization::{InitializationError, initialize_data_directory};
+use tokio::signal::unix::{SignalKind, signal};
 
 pub(crate) const NODES_DIRECTORY_NAME: &str = "nodes";
 pub(crate) const LOGS_DIRECTORY_NAME: &str = "logs";

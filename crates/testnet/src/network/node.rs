@@ -9,10 +9,10 @@ use anyhow::Context;
 use axum::http::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use sinbrook_node::api::status::Status;
-use sinbrook_node::api::{Batch, BatchResult, MAX_BATCH_ITEMS, Page};
-use sinbrook_node::config::Config;
 use sinbrook_protocol::PublicKey;
+use sinbrook_server::api::status::Status;
+use sinbrook_server::api::{Batch, BatchResult, MAX_BATCH_ITEMS, Page};
+use sinbrook_store::config::Config;
 use tokio::time::{Instant, sleep};
 
 use super::Hosts;

@@ -5,10 +5,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use sinbrook_protocol::Amount;
+use sinbrook_simulator::report::WorkloadSummary;
+use sinbrook_simulator::workload::{Invoice, Workload, WorkloadReader};
 
 use super::{Hosts, NetworkOptions};
-use crate::report::WorkloadSummary;
-use crate::workload::{Invoice, Workload, WorkloadReader};
 
 /// One host's share of a workload, and the totals of the whole.
 pub struct Share {
@@ -82,8 +82,9 @@ impl Rounds {
 
 #[cfg(test)]
 mod tests {
+    use sinbrook_simulator::generate::{GenerateOptions, Shape, generate_workload};
+
     use super::*;
-    use crate::generate::{GenerateOptions, Shape, generate_workload};
 
     #[test]
     fn a_round_ends_when_the_issuer_changes() {

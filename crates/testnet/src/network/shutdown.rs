@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
-use sinbrook_node::store::LEDGER_FILE_NAME;
+use sinbrook_store::database::LEDGER_FILE_NAME;
 
 use super::NODES_DIRECTORY_NAME;
 

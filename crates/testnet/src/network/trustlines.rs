@@ -4,15 +4,15 @@ use std::collections::HashMap;
 
 use anyhow::bail;
 use serde::{Deserialize, Serialize};
-use sinbrook_node::address::format_relayed_address;
-use sinbrook_node::api::opening::{OpenReceipt, OpenRequest};
-use sinbrook_node::api::{BatchResult, MAX_BATCH_ITEMS};
 use sinbrook_protocol::{Amount, PublicKey, TrustlineId};
+use sinbrook_server::api::opening::{OpenReceipt, OpenRequest};
+use sinbrook_server::api::{BatchResult, MAX_BATCH_ITEMS};
+use sinbrook_simulator::workload::Reachability;
+use sinbrook_store::address::format_relayed_address;
 
 use super::exchange::Exchange;
 use super::node::REQUEST_TIMEOUT;
 use super::{Network, Node};
-use crate::workload::Reachability;
 
 /// How a firm's peers reach it.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -7,7 +7,9 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use sinbrook_books::calendar::read_wall_clock;
+use sinbrook_formats::calendar::read_wall_clock;
+use sinbrook_simulator::checker::{LogSummary, Shard, split_summaries};
+use sinbrook_simulator::report::{InvoiceOutcome, InvoiceResult, Report};
 use tokio::time::Instant;
 
 use super::digest::{HostDigest, LogDigest, RunDigest};
@@ -15,11 +17,9 @@ use super::journal::Record;
 use super::plan::CheckPlan;
 use super::snapshot::StartingPoint;
 use super::{Run, logs};
-use crate::checker::{LogSummary, Shard, split_summaries};
 use crate::network::process::read_peak_memory;
 use crate::network::quorum::QUORUM_PERCENT;
 use crate::network::run_blocking;
-use crate::report::{InvoiceOutcome, InvoiceResult, Report};
 
 const FETCH_CONCURRENCY: usize = 128;
 

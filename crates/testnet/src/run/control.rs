@@ -4,8 +4,9 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sinbrook_books::calendar::read_wall_clock;
+use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::{Amount, Time};
+use sinbrook_simulator::checker::get_run_deadline;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -13,7 +14,6 @@ use super::Run;
 use super::journal::{HostSample, Record};
 use super::snapshot::{BalanceSnapshot, StartingPoint};
 use super::target::{LiveTarget, Step};
-use crate::checker::get_run_deadline;
 use crate::network::exchange::Delivery;
 
 const HEARTBEAT_STEP: &str = "heartbeat";

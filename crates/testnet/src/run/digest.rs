@@ -5,19 +5,19 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{Amount, Time};
+use sinbrook_simulator::checker::{LiftEdge, LogSummary, Shard, ShardReport};
+use sinbrook_simulator::report::{
+    BalanceChanges, CycleInvoice, CycleReport, DayTally, InvoiceOutcome, InvoiceResult, InvoiceTally, LiftIndex,
+    PastBalances, QueueTimes, Report, ResourceReport, Sample, ScoreReport, SilenceReport, TrafficTally, index_lifts,
+    list_cycle_invoices, summarize_queues,
+};
+use sinbrook_simulator::workload::{Workload, compute_total_debt};
 
 use super::journal::HostSample;
 use super::monitor::NodeUsage;
 use super::plan::{CheckPlan, FirmFaults};
 use super::snapshot::StartingPoint;
-use crate::checker::{LiftEdge, LogSummary, Shard, ShardReport};
 use crate::network::Share;
-use crate::report::{
-    BalanceChanges, CycleInvoice, CycleReport, DayTally, InvoiceOutcome, InvoiceResult, InvoiceTally, LiftIndex,
-    PastBalances, QueueTimes, Report, ResourceReport, Sample, ScoreReport, SilenceReport, TrafficTally, index_lifts,
-    list_cycle_invoices, summarize_queues,
-};
-use crate::workload::{Workload, compute_total_debt};
 
 const TIMELINE_RESOLUTION: Duration = Duration::from_millis(100);
 
@@ -323,9 +323,10 @@ fn summarize_usage(hosts: &[HostDigest], hubs: &BTreeSet<usize>) -> ResourceRepo
 
 #[cfg(test)]
 mod tests {
+    use sinbrook_simulator::checker::{LiftKey, SplitFirm};
+    use sinbrook_simulator::report::CommittedLift;
+
     use super::*;
-    use crate::checker::{LiftKey, SplitFirm};
-    use crate::report::CommittedLift;
 
     #[test]
     fn timeline_counts_a_lift_at_its_last_edge_and_corrects_the_age_of_polls() {

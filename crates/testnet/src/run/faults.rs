@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use rustix::process::Signal;
-use sinbrook_books::calendar::read_wall_clock;
-use sinbrook_node::store::LEDGER_FILE_NAME;
+use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::Time;
+use sinbrook_simulator::workload::FaultAction;
+use sinbrook_store::database::LEDGER_FILE_NAME;
 use tokio::time::{sleep, timeout};
 
 use super::sleep_until;
 use crate::network::{Network, Node};
-use crate::workload::FaultAction;
 
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A lift on one machine lasts some tens of milliseconds.

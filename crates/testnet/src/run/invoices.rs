@@ -8,17 +8,17 @@ use axum::http::{HeaderValue, Method, StatusCode};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt};
 use serde_json::json;
-use sinbrook_books::calendar::read_wall_clock;
-use sinbrook_node::api::invoices::InvoiceRequest;
-use sinbrook_node::api::{BatchResult, MAX_BATCH_ITEMS, QueueReason, Receipt, SaveState};
+use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::Time;
+use sinbrook_server::api::invoices::InvoiceRequest;
+use sinbrook_server::api::{BatchResult, MAX_BATCH_ITEMS, QueueReason, Receipt, SaveState};
+use sinbrook_simulator::report::{InvoiceOutcome, InvoiceResult, QueueTimes};
+use sinbrook_simulator::workload::Invoice;
 
 use super::journal::{Journal, Record};
 use super::sleep_until;
 use crate::network::exchange::Exchange;
 use crate::network::{Network, Node, Share};
-use crate::report::{InvoiceOutcome, InvoiceResult, QueueTimes};
-use crate::workload::Invoice;
 
 const BATCH_TIMEOUT: Duration = Duration::from_secs(300);
 

@@ -11,10 +11,10 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::wire::{decode, encode};
 use sinbrook_protocol::{Amount, Time, TrustlineId};
+use sinbrook_simulator::report::{InvoiceOutcome, InvoiceResult, QueueTimes};
 
 use super::snapshot::ShownHeads;
 use crate::network::JOURNAL_FILE_NAME;
-use crate::report::{InvoiceOutcome, InvoiceResult, QueueTimes};
 
 /// What the phases before the measured one found.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -7,15 +7,15 @@ use anyhow::Context;
 use rayon::prelude::*;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
-use sinbrook_node::store::Reader;
 use sinbrook_protocol::ledger::{DocumentKind, Head, Side};
 use sinbrook_protocol::{Amount, LinkId, PublicKey, Time, TrustlineId};
+use sinbrook_simulator::checker::{Answer, ClientRecord, LogEnd, LogSummary, LostFirms, summarize_log};
+use sinbrook_simulator::report::InvoiceOutcome;
+use sinbrook_store::database::Reader;
 
 use super::journal::{Contents, Journal};
 use super::snapshot::BalanceSnapshot;
-use crate::checker::{Answer, ClientRecord, LogEnd, LogSummary, LostFirms, summarize_log};
 use crate::network::{Network, Node, run_blocking};
-use crate::report::InvoiceOutcome;
 
 /// Exceeds the number of entries that a sequencer sends without an acknowledgement.
 const MAX_TAIL_LENGTH: u64 = 1 << 16;

@@ -7,16 +7,16 @@ use std::time::Duration;
 use futures_util::TryStreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use sinbrook_books::calendar::read_wall_clock;
-use sinbrook_node::api::status::Statistics;
+use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::ledger::MAX_HOP_COUNT;
 use sinbrook_protocol::{Amount, Time};
+use sinbrook_server::api::status::Statistics;
+use sinbrook_simulator::checker::get_resolution_timeout;
+use sinbrook_simulator::report::{NodeCounters, SilenceReport, TrafficTally};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
 use super::journal::HostSample;
-use crate::checker::get_resolution_timeout;
 use crate::network::{Network, Node};
-use crate::report::{NodeCounters, SilenceReport, TrafficTally};
 
 /// At 200 polls a second for each core, the harness took over 11% of a slow host's CPU.
 const POLLS_PER_CORE_SECOND: f64 = 40.0;

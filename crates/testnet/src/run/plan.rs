@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::Time;
+use sinbrook_simulator::checker::resolution::Outages;
+use sinbrook_simulator::checker::{FaultHistory, LostFirms, MAX_HARMLESS_OUTAGE};
+use sinbrook_simulator::report::{InvoiceOutcome, InvoiceResult};
+use sinbrook_simulator::workload::Day;
 
 use super::Run;
-use super::resolution::Outages;
-use crate::checker::{FaultHistory, LostFirms, MAX_HARMLESS_OUTAGE};
-use crate::report::{InvoiceOutcome, InvoiceResult};
-use crate::workload::Day;
 
 const MAX_SHARD_COUNT: usize = 64;
 
@@ -150,8 +150,9 @@ fn summarize_outages(outages: &[(usize, [Time; 2])]) -> FaultHistory {
 
 #[cfg(test)]
 mod tests {
+    use sinbrook_simulator::test_support::{build_late_reservation, get_time};
+
     use super::*;
-    use crate::run::resolution::tests::{build_late_reservation, get_time};
 
     #[test]
     fn partition_excuses_only_loops_at_the_trustlines_between_its_hosts() {

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sinbrook_node::api::trustlines::Trustline;
 use sinbrook_protocol::ledger::Head;
 use sinbrook_protocol::{Amount, TrustlineId};
+use sinbrook_server::api::trustlines::Trustline;
+use sinbrook_simulator::report::compute_percent;
+use sinbrook_simulator::workload::Workload;
 
 use crate::network::{Network, Node, run_blocking};
-use crate::report::compute_percent;
-use crate::workload::Workload;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -4,9 +4,9 @@
 //! is still an upper bound of the debt that is left to cancel, because without invoices the debts only fall.
 
 use sinbrook_protocol::Amount;
+use sinbrook_simulator::report::compute_percent;
 
 use super::snapshot::StartingPoint;
-use crate::report::compute_percent;
 
 /// What the coordinator does next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use sinbrook_node::store::Reader;
 use sinbrook_protocol::ledger::{DocumentKind, Operation};
 use sinbrook_protocol::{LinkId, Time};
+use sinbrook_store::database::Reader;
 
 /// The lifts and invoices of one node.
 #[derive(Debug, Default)]

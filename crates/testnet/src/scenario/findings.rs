@@ -4,11 +4,11 @@ use std::fmt;
 use std::time::Duration;
 
 use sinbrook_protocol::Amount;
+use sinbrook_simulator::checker::MAX_CLEARING_SECONDS;
+use sinbrook_simulator::report::Report;
 
 use super::PERIOD_SECONDS;
 use super::activity::Activity;
-use crate::checker::MAX_CLEARING_SECONDS;
-use crate::report::Report;
 
 /// The length of the shortest loop in a probe storm.
 const STORM_HOP_COUNT: f64 = 16.0;

@@ -5,17 +5,17 @@ mod findings;
 
 use std::collections::BTreeSet;
 
+use activity::Activity;
 use anyhow::{Context, ensure};
 use clap::{Args, ValueEnum};
-use sinbrook_protocol::Amount;
-
-use crate::generate::{GenerateOptions, Shape, generate_workload};
-use crate::network::NetworkOptions;
-use crate::report::Report;
-use crate::run::{RunOptions, run_workload};
-use crate::workload::Workload;
-use activity::Activity;
 pub use findings::Finding;
+use sinbrook_protocol::Amount;
+use sinbrook_simulator::generate::{GenerateOptions, Shape, generate_workload};
+use sinbrook_simulator::report::Report;
+use sinbrook_simulator::workload::Workload;
+
+use crate::network::NetworkOptions;
+use crate::run::{RunOptions, run_workload};
 
 /// How long live invoices are sent, and how long a node is paused.
 const PERIOD_SECONDS: u32 = 30;

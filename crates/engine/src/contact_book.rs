@@ -1,0 +1,102 @@
+//! The contacts of a running node, and their only writer.
+
+use std::sync::Arc;
+
+use sinbrook_formats::calendar::read_wall_clock;
+use sinbrook_protocol::Node;
+use sinbrook_protocol::storage::Record;
+use sinbrook_store::config::ConfigError;
+use sinbrook_store::contacts::Contacts;
+use tokio::runtime::Handle;
+use tokio::sync::{Mutex, Semaphore, watch};
+
+use crate::event_loop::EngineHandle;
+
+/// A longer queue would outlast its clients.
+const MAX_WAITING_CHANGES: usize = 1024;
+
+/// The contacts of a running node.
+pub struct ContactBook {
+    /// A change waits for it without a thread, because each thread's allocator would keep a copy of the contacts.
+    writer: Arc<Mutex<ContactWriter>>,
+    waiting_changes: Semaphore,
+    current: watch::Receiver<Arc<Contacts>>,
+}
+
+/// Exclusive access to the contacts.
+pub struct ContactWriter {
+    engine: EngineHandle,
+    current: watch::Sender<Arc<Contacts>>,
+    is_closed: bool,
+}
+
+impl ContactWriter {
+    /// Applies `change` durably, or not at all if it fails. It blocks.
+    pub fn apply_change<T, E>(&mut self, change: impl FnOnce(&mut Contacts) -> Result<T, E>) -> Result<T, E> {
+        let old_contacts = self.current.borrow().clone();
+        let mut contacts = Contacts::clone(&old_contacts);
+        let result = change(&mut contacts)?;
+        let (changes, stamp) = (contacts.list_changes(&old_contacts), read_wall_clock());
+        if !changes.is_empty() {
+            let records = changes.into_iter().map(move |(key, value)| Record { key, stamp, value });
+            let write_records = |node: &mut Node| records.for_each(|record| node.write_record(record));
+            Handle::current().block_on(self.engine.write(write_records));
+            self.replace_contacts(contacts);
+        }
+        Ok(result)
+    }
+
+    /// Takes `contacts` that the ledger has already.
+    pub fn replace_contacts(&mut self, contacts: Contacts) {
+        self.current.send_replace(contacts.into());
+    }
+
+    /// Refuses all later changes, because the node is about to stop.
+    pub fn close(&mut self) {
+        self.is_closed = true;
+    }
+}
+
+impl ContactBook {
+    /// Takes the stored `contacts`, whose changes `engine` writes.
+    pub fn new(contacts: Contacts, engine: EngineHandle) -> Arc<Self> {
+        let (sender, current) = watch::channel(contacts.into());
+        let writer = Arc::new(Mutex::new(ContactWriter { engine, current: sender, is_closed: false }));
+        Arc::new(Self { writer, waiting_changes: Semaphore::new(MAX_WAITING_CHANGES), current })
+    }
+
+    /// Returns the durable contacts.
+    pub fn get(&self) -> Arc<Contacts> {
+        self.current.borrow().clone()
+    }
+
+    /// Returns once the durable contacts satisfy `condition`.
+    pub(crate) async fn wait_until(&self, condition: impl Fn(&Contacts) -> bool) {
+        self.current.clone().wait_for(|contacts| condition(contacts)).await.expect("the book has the sender");
+    }
+
+    /// Applies `change` durably, or not at all if it fails. Changes run one at a time, and a started one cannot be
+    /// cancelled.
+    pub async fn update<T: Send + 'static, E: From<ConfigError> + Send + 'static>(
+        &self,
+        change: impl FnOnce(&mut Contacts) -> Result<T, E> + Send + 'static,
+    ) -> Result<T, E> {
+        self.run_exclusively(|writer| writer.apply_change(change)).await
+    }
+
+    /// Runs `task` on another thread, while no other change runs.
+    pub async fn run_exclusively<T: Send + 'static, E: From<ConfigError> + Send + 'static>(
+        &self,
+        task: impl FnOnce(&mut ContactWriter) -> Result<T, E> + Send + 'static,
+    ) -> Result<T, E> {
+        let permit = self.waiting_changes.try_acquire();
+        let _permit = permit.map_err(|_| ConfigError::Unavailable("too many changes of the settings are waiting"))?;
+        let mut writer = self.writer.clone().lock_owned().await;
+        if writer.is_closed {
+            return Err(ConfigError::Unavailable("the node is restarting").into());
+        }
+        let (result, _writer) =
+            tokio::task::spawn_blocking(move || (task(&mut writer), writer)).await.expect("no change panics");
+        result
+    }
+}

@@ -1,0 +1,96 @@
+//! Accepts connections, and bounds the number of those whose client is not authenticated yet.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures_util::TryFutureExt;
+use sinbrook_platform::descriptors::{SocketKind, check_descriptor, get_file_limit, is_limit_error, report_limit};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+/// At the maximum, the oldest connection is closed at this age, so that stalled connections cannot keep others out.
+const EVICTION_AGE: Duration = Duration::from_secs(2);
+const MAX_SILENT_CONNECTIONS: usize = 8192;
+const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(30);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Tasks of which only a bounded number run at once.
+struct TaskQueue {
+    tasks: VecDeque<(Instant, JoinHandle<()>)>,
+    max_count: usize,
+}
+
+impl TaskQueue {
+    /// Each task holds a socket, so `max_count` is lowered to an eighth of the limit of open files.
+    fn new(max_count: usize) -> Self {
+        Self { tasks: VecDeque::new(), max_count: (get_file_limit() / 8).clamp(1, max_count as u64) as usize }
+    }
+
+    /// Starts `task` once there is room.
+    async fn spawn_task(&mut self, task: impl Future<Output = ()> + Send + 'static) {
+        while self.tasks.pop_front_if(|(_, task)| task.is_finished()).is_some() {}
+        if self.tasks.len() == self.max_count {
+            self.tasks.retain(|(_, task)| !task.is_finished());
+        }
+        if self.tasks.len() == self.max_count
+            && let Some((started_at, mut oldest_task)) = self.tasks.pop_front()
+            && timeout_at(started_at + EVICTION_AGE, &mut oldest_task).await.is_err()
+        {
+            oldest_task.abort();
+        }
+        // The box frees the task's state when it ends, although its handle stays in the queue.
+        self.tasks.push_back((Instant::now(), tokio::spawn(Box::pin(task))));
+    }
+}
+
+/// Runs `admit` for each connection that has sent a byte, at most `max_admissions` at once.
+///
+/// `admit` must return once it has refused the connection or handed it on.
+pub async fn accept_connections<F: Future<Output = io::Result<()>> + Send + 'static>(
+    listener: TcpListener,
+    kind: SocketKind,
+    max_admissions: usize,
+    admit: impl Fn(TcpStream) -> F,
+) {
+    let (sender, mut readable_streams) = mpsc::channel(1);
+    let run_admissions = async move {
+        let mut admissions = TaskQueue::new(max_admissions);
+        while let Some((stream, address)) = readable_streams.recv().await {
+            let log_error = move |error| tracing::debug!(%address, "inbound connection failed: {error}");
+            admissions.spawn_task(admit(stream).unwrap_or_else(log_error)).await;
+        }
+    };
+    tokio::join!(wait_for_first_bytes(listener, kind, sender), run_admissions);
+}
+
+/// Passes each connection to `sender` once it is readable. A silent one costs little but a file descriptor, so many of
+/// them can wait here without delaying the admissions.
+async fn wait_for_first_bytes(listener: TcpListener, kind: SocketKind, sender: mpsc::Sender<(TcpStream, SocketAddr)>) {
+    let mut silent_connections = TaskQueue::new(MAX_SILENT_CONNECTIONS);
+    loop {
+        let (stream, address) = match listener.accept().await {
+            Ok((stream, _)) if check_descriptor(&stream, kind).is_err() => continue,
+            Ok(accepted) => accepted,
+            Err(error) => {
+                match is_limit_error(&error) {
+                    true => report_limit(),
+                    false => tracing::warn!("cannot accept a connection: {error}"),
+                }
+                sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        let sender = sender.clone();
+        let wait_for_byte = async move {
+            // Tokio assumes that an accepted stream is readable, so `readable` would return at once.
+            if timeout(FIRST_BYTE_TIMEOUT, stream.peek(&mut [0])).await.is_ok() {
+                sender.send((stream, address)).await.ok();
+            }
+        };
+        silent_connections.spawn_task(wait_for_byte).await;
+    }
+}

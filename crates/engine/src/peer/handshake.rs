@@ -1,0 +1,317 @@
+//! From a TCP stream to a connection of a trustline.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use sinbrook_platform::descriptors::SocketKind;
+use sinbrook_protocol::ledger::{Side, SignedHead};
+use sinbrook_protocol::node::InstanceId;
+use sinbrook_protocol::{Digest, Identity, LinkId, Node, PublicKey, Signer, Time, TrustlineId, wire};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout, timeout_at};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use super::connector::DialError;
+use super::invitations::InvitationTasks;
+use super::keys::{Introduction, Peer};
+use super::{Relay, socket, tls};
+use crate::event_loop::{EngineHandle, ThreadPriority};
+use crate::invitation::Invitations;
+use crate::listener::accept_connections;
+use crate::transport::{
+    Connection, ConnectionPath, DialTarget, DisconnectionCause, LENGTH_BYTES, PeerTable, decode_length, encode_message,
+};
+
+/// Bounds each round trip of a dialing node, and the whole handshake of a stranger at a listener.
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_INBOUND_HANDSHAKES: usize = 256;
+const MAX_HANDSHAKE_MESSAGE_BYTES: usize = 4096;
+/// The refusal of a key that is blocked or not approved. The dialing node recognizes it.
+pub(super) const KEY_REFUSAL: &str =
+    "it has blocked the key of this node, or must approve it with `sinbrook approve-key`";
+
+pub(super) type Stream = TlsStream<TcpStream>;
+
+/// Why the dialing node may connect.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AdmissionRequest {
+    /// The two keys have a trustline.
+    Trustline {
+        /// The listener's own signature on that trustline, which convinces it if its disk has lost the trustline.
+        credential: Option<SignedHead>,
+        /// The dialing process.
+        instance: InstanceId,
+    },
+    /// The dialing process has the listener's key, and asks whether the listener is another process.
+    OwnAddress(InstanceId),
+    /// The dialing node accepts an invitation of the listener.
+    Acceptance {
+        /// Shows that it has the invitation.
+        proof: Digest,
+    },
+    /// The dialing node asks whether the listener has accepted its invitation.
+    Offer {
+        /// The invitation.
+        id: String,
+    },
+    /// The dialing node asks the listener to relay.
+    Forward {
+        /// The listener's partner to which it must forward.
+        target_key: PublicKey,
+    },
+    /// The dialing node answers a call of the listener, which is its relay.
+    Callback {
+        /// The call.
+        call_id: u64,
+    },
+    /// The dialing process has the key of one of the listener's partners, and asks for that firm's locator.
+    Locator,
+}
+
+/// The listener's answer to an [`AdmissionRequest`]. An error is the cause of a refusal.
+pub(super) type AdmissionResult = Result<(), String>;
+
+/// This node's end of all handshakes.
+pub struct Endpoint {
+    pub(super) engine: EngineHandle,
+    /// Admits firms that have no trustline yet.
+    pub invitations: Invitations,
+    /// The addresses and the connection state of every peer.
+    pub peers: Arc<PeerTable>,
+    /// `None` unless this node relays for its partners.
+    pub relay: Option<Relay>,
+    /// When a second process with this node's key last dialed it.
+    pub duplicate_detected_at: watch::Sender<Option<Time>>,
+    own_key: PublicKey,
+    signing_key: PublicKey,
+    pub(super) invitation_tasks: InvitationTasks,
+    pub(super) introduction: Introduction,
+    pub(super) connector: TlsConnector,
+    /// Calls a relay, which needs no introduction and may be of an earlier release.
+    pub(super) relay_connector: TlsConnector,
+    acceptor: TlsAcceptor,
+    is_isolated: watch::Sender<bool>,
+}
+
+impl Endpoint {
+    /// Returns an endpoint that proves `identity`, and hands admitted connections to `engine`.
+    pub fn new(identity: &Identity, engine: EngineHandle, invitations: Invitations, relay: Option<Relay>) -> Self {
+        let (client_config, server_config) = tls::build_configs(identity);
+        let mut relay_config = client_config.clone();
+        relay_config.alpn_protocols = tls::list_protocols(false);
+        Self {
+            engine,
+            peers: invitations.peers.clone(),
+            invitations,
+            relay,
+            duplicate_detected_at: watch::Sender::new(None),
+            own_key: identity.get_public_key(),
+            signing_key: identity.get_signing_key(),
+            invitation_tasks: InvitationTasks::default(),
+            introduction: Introduction::new(identity),
+            relay_connector: Arc::new(relay_config).into(),
+            connector: Arc::new(client_config).into(),
+            acceptor: Arc::new(server_config).into(),
+            is_isolated: watch::Sender::new(false),
+        }
+    }
+
+    /// Stops or resumes all traffic with peers, as if the network were cut.
+    pub fn set_isolated(&self, is_isolated: bool) {
+        self.is_isolated.send_replace(is_isolated);
+        self.engine.set_isolated(is_isolated);
+        tracing::info!(is_isolated, "the supervisor switched the network");
+    }
+
+    pub(super) async fn wait_until_reachable(&self) {
+        self.is_isolated.subscribe().wait_for(|is_isolated| !is_isolated).await.ok();
+    }
+
+    /// Makes one attempt to connect `link`.
+    pub(super) async fn dial_link(&self, link: LinkId, target: DialTarget) -> Result<(), DialError> {
+        let (mut stream, peer, address) = self.connect_any(&target.addresses, target.peer_key).await?;
+        let handshake = async {
+            let DialTarget { credential, instance, .. } = target;
+            write_message(&mut stream, &AdmissionRequest::Trustline { credential, instance }).await?;
+            read_message::<AdmissionResult>(&mut stream).await?.map_err(|cause| DialError {
+                cause: if cause == KEY_REFUSAL { DisconnectionCause::KeyRefused } else { DisconnectionCause::Refused },
+                detail: format!("the peer refused: {}", cause.escape_debug()),
+            })?;
+            let instance = self.read_instance_result(&mut stream).await?;
+            self.check_instance_runs(&stream, link, instance).await?;
+            Ok(self.attach_stream(link, peer, instance, stream, ConnectionPath::Dialed(address.into())).await?)
+        };
+        let result = timeout(HANDSHAKE_TIMEOUT, handshake).await;
+        if let Err(_) | Ok(Err(DialError { cause: DisconnectionCause::Unreachable, .. })) = result {
+            self.engine.record_failed_handshake(link, address.into(), result.is_err());
+        }
+        result.map_err(io::Error::from)?
+    }
+
+    /// Accepts peers until the runtime stops.
+    pub async fn accept_peers(self: Arc<Self>, listener: TcpListener) {
+        let admit = |stream| self.clone().accept_peer(stream, ConnectionPath::Accepted, None);
+        accept_connections(listener, SocketKind::Peer, MAX_INBOUND_HANDSHAKES, admit).await;
+    }
+
+    /// Admits or refuses an inbound connection. A relayed one must prove the `caller_key` that the relay has admitted.
+    pub(super) async fn accept_peer(
+        self: Arc<Self>,
+        stream: TcpStream,
+        path: ConnectionPath,
+        caller_key: Option<PublicKey>,
+    ) -> io::Result<()> {
+        let started_at = Instant::now();
+        let mut deadline = started_at + HANDSHAKE_TIMEOUT;
+        timeout_at(deadline, self.wait_until_reachable()).await?;
+        let _suspension = ThreadPriority::suspend_boost();
+        socket::configure_stream(&stream)?;
+        let mut stream = Stream::from(timeout_at(deadline, self.acceptor.accept(stream)).await??);
+        if stream.get_ref().1.alpn_protocol() == Some(tls::FIRST_PROTOCOL) {
+            return timeout_at(deadline, self.refuse_first_protocol(&mut stream)).await?;
+        }
+        let peer = timeout_at(deadline, self.identify_peer(&mut stream)).await??;
+        if caller_key.is_some_and(|key| key != peer.signing_key) {
+            return Err(io::Error::other("the caller has shown another key to the relay"));
+        }
+        // So far it has taken one round trip, and up to two follow. Only a partner gets more time for them.
+        let (round_trip, trustline) = (started_at.elapsed(), TrustlineId::from_keys(self.own_key, peer.first_key));
+        if 3 * round_trip > HANDSHAKE_TIMEOUT / 2
+            && peer.status.may_connect()
+            && timeout_at(deadline, self.engine.look_up(move |node| node.find_link(trustline))).await?.is_some()
+        {
+            deadline += 2 * round_trip;
+        }
+        timeout_at(deadline, self.answer_request(stream, peer, path)).await?
+    }
+
+    /// Reads the [`AdmissionRequest`] of `peer`, and serves it.
+    async fn answer_request(self: Arc<Self>, mut stream: Stream, peer: Peer, path: ConnectionPath) -> io::Result<()> {
+        let peer_key = peer.first_key;
+        let request = read_message(&mut stream).await;
+        if request.is_err() && peer.status.may_connect() {
+            self.record_key_refusal(peer_key).await;
+        }
+        let (credential, instance) = match request? {
+            AdmissionRequest::Trustline { credential, instance } => (credential, instance),
+            AdmissionRequest::OwnAddress(instance) if peer_key == self.own_key && peer.status.may_connect() => {
+                return self.answer_own_dial(&mut stream, instance).await;
+            }
+            AdmissionRequest::OwnAddress(_) => return Ok(()),
+            AdmissionRequest::Acceptance { proof } => {
+                return self.answer_acceptance(&mut stream, peer, proof).await;
+            }
+            AdmissionRequest::Locator => {
+                let locator = self.engine.look_up(move |node| node.find_held_locator(peer.signing_key)).await;
+                return write_message(&mut stream, &locator).await;
+            }
+            AdmissionRequest::Offer { .. } => return self.answer_offer(&mut stream, peer).await,
+            // A relay's partner does not relay in turn, so that a chain of sessions cannot bypass its admission.
+            AdmissionRequest::Forward { .. } if path.get_relay_address().is_some() => return Ok(()),
+            AdmissionRequest::Forward { target_key } => {
+                tokio::spawn(self.clone().forward_stream(Box::new(stream), peer.signing_key, target_key));
+                return Ok(());
+            }
+            AdmissionRequest::Callback { .. } if !peer.status.may_connect() => return Ok(()),
+            AdmissionRequest::Callback { call_id } => {
+                let relay = self.relay.as_ref().ok_or_else(|| io::Error::other("this node does not relay"))?;
+                relay.accept_callback(stream, peer, call_id);
+                return Ok(());
+            }
+        };
+        if credential.is_none() {
+            self.complete_waiting_acceptance(peer).await?;
+        }
+        // A lost trustline comes back also for an unapproved key, so that the owner can approve that again.
+        let link = self.engine.call_node(move |node| node.admit_peer(peer_key, credential.as_ref())).await;
+        let result = match peer.status.may_connect() {
+            true => link.ok_or_else(|| format!("no trustline with {peer_key}")),
+            false => Err(KEY_REFUSAL.into()),
+        };
+        write_message(&mut stream, &result.as_ref().map(drop)).await?;
+        let link = result.map_err(io::Error::other)?;
+        self.admit_instance(&mut stream, link, instance).await?;
+        self.attach_stream(link, peer, instance, stream, path).await
+    }
+
+    /// Records that a node of release 0.1.0 has dialed on `stream`, and tells it to upgrade.
+    async fn refuse_first_protocol(&self, stream: &mut Stream) -> io::Result<()> {
+        let peer_key = tls::get_peer_key(stream.get_ref().1).map_err(io::Error::other)?;
+        self.peers.set_dial_failure(peer_key, DisconnectionCause::Incompatible);
+        // Unread input would turn the close into a reset, which could overtake the refusal.
+        read_message::<()>(stream).await.ok();
+        write_message(stream, &AdmissionResult::Err("it runs a later release, so this node must be upgraded".into()))
+            .await
+    }
+
+    /// Records why `peer_key` has left after the introductions, if its log does not name this node's key yet.
+    async fn record_key_refusal(&self, peer_key: PublicKey) {
+        let (own_key, signing_key) = (self.own_key, self.signing_key);
+        let is_unlogged = move |node: &Node| {
+            let view = node.find_link(TrustlineId::from_keys(own_key, peer_key)).map(|link| node.get_trustline(link));
+            view.is_some_and(|view| view.record.state.get_signing_key(view.side, own_key) != signing_key)
+        };
+        if self.engine.look_up(is_unlogged).await {
+            self.peers.set_dial_failure(peer_key, DisconnectionCause::KeyRefused);
+        }
+    }
+
+    async fn attach_stream(
+        &self,
+        link: LinkId,
+        peer: Peer,
+        instance: InstanceId,
+        mut stream: Stream,
+        path: ConnectionPath,
+    ) -> io::Result<()> {
+        let selection = match Side::from_keys(self.own_key, peer.first_key) {
+            Side::Sequencer => None,
+            Side::Follower => Some(read_message(&mut stream).await?),
+        };
+        let (socket, tls) = split_stream(stream);
+        let socket = mio::net::TcpStream::from_std(socket.into_std()?);
+        self.engine.attach_connection(
+            link,
+            peer.signing_key,
+            instance,
+            Box::new(Connection::new(socket, tls, selection, path)),
+        );
+        Ok(())
+    }
+}
+
+/// Returns the socket and the TLS state of `stream`.
+pub(super) fn split_stream(stream: Stream) -> (TcpStream, rustls::Connection) {
+    match stream {
+        TlsStream::Client(stream) => into_parts(stream.into_inner()),
+        TlsStream::Server(stream) => into_parts(stream.into_inner()),
+    }
+}
+
+fn into_parts((socket, tls): (TcpStream, impl Into<rustls::Connection>)) -> (TcpStream, rustls::Connection) {
+    (socket, tls.into())
+}
+
+pub(super) async fn write_message(stream: &mut Stream, message: &impl Serialize) -> io::Result<()> {
+    let mut buffer = Vec::new();
+    encode_message(message, &mut buffer);
+    stream.write_all(&buffer).await?;
+    stream.flush().await
+}
+
+pub(super) async fn read_message<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
+    read_bounded_message(stream, MAX_HANDSHAKE_MESSAGE_BYTES).await
+}
+
+pub(super) async fn read_bounded_message<T: DeserializeOwned>(stream: &mut Stream, max_bytes: usize) -> io::Result<T> {
+    let mut prefix = [0; LENGTH_BYTES];
+    stream.read_exact(&mut prefix).await?;
+    let mut body = vec![0; decode_length(prefix, max_bytes)?];
+    stream.read_exact(&mut body).await?;
+    wire::decode(&body).map_err(io::Error::other)
+}

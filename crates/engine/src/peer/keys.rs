@@ -1,0 +1,133 @@
+//! The part of a handshake that tells which firm has connected, and whether its key is accepted.
+//!
+//! TLS proves the key that a firm signs with. If either end has replaced its first key, which identifies it, both send
+//! an [`Introduction`]. That is only a claim: a partner's approval makes it count.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::node::KeyStatus;
+use sinbrook_protocol::{Identity, PublicKey, Signature, Signer, TrustlineId, wire};
+use sinbrook_store::config::ConfigError;
+use sinbrook_store::contacts::{Contacts, PeerKeys};
+
+use super::handshake::{Stream, read_message, write_message};
+use super::{Endpoint, tls};
+
+const REVOCATION_NOTE: &str = "the key has signed its own replacement";
+
+/// Names the firm behind a signing key.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Introduction {
+    pub first_key: PublicKey,
+    /// Each replaced key that the sender has, with its signature of the first and the current key.
+    revocations: Vec<(PublicKey, Signature)>,
+}
+
+/// The other end of a stream.
+#[derive(Clone, Copy)]
+pub(super) struct Peer {
+    /// The firm that it claims to be.
+    pub first_key: PublicKey,
+    /// The key that it has proved.
+    pub signing_key: PublicKey,
+    /// Whether the claim counts.
+    pub status: KeyStatus,
+}
+
+fn build_revocation_message(first_key: PublicKey, signing_key: PublicKey) -> Vec<u8> {
+    wire::encode(&("sinbrook revocation 1", first_key, signing_key))
+}
+
+impl Introduction {
+    pub fn new(identity: &Identity) -> Self {
+        let message = build_revocation_message(identity.get_public_key(), identity.get_signing_key());
+        let revocations = identity.get_replaced_keys().iter().map(|key| (key.get_signing_key(), key.sign(&message)));
+        Self { first_key: identity.get_public_key(), revocations: revocations.collect() }
+    }
+
+    /// Returns the key that the other end of `stream` has proved, and the firm that it claims to be.
+    pub async fn exchange(&self, stream: &mut Stream) -> io::Result<(PublicKey, Self)> {
+        let signing_key = tls::get_peer_key(stream.get_ref().1).map_err(io::Error::other)?;
+        if stream.get_ref().1.alpn_protocol() != Some(tls::INTRODUCTION_PROTOCOL) {
+            return Ok((signing_key, Self { first_key: signing_key, revocations: Vec::new() }));
+        }
+        write_message(stream, self).await?;
+        Ok((signing_key, read_message(stream).await?))
+    }
+
+    /// Returns whether `replaced_key` has signed its replacement by `signing_key`.
+    fn has_revocation(&self, replaced_key: PublicKey, signing_key: PublicKey) -> bool {
+        let message = build_revocation_message(self.first_key, signing_key);
+        let revocation = self.revocations.iter().find(|(key, _)| *key == replaced_key);
+        revocation.is_some_and(|(key, signature)| key.verify(&message, signature))
+    }
+}
+
+impl Endpoint {
+    /// Saves `change` of the decisions about the peer of trustline `id`, and puts it into effect.
+    pub async fn change_peer_keys<T: Send + 'static>(
+        &self,
+        id: TrustlineId,
+        change: impl FnOnce(&mut PeerKeys) -> T + Send + 'static,
+    ) -> Result<T, ConfigError> {
+        let (contacts, engine) = (self.invitations.contacts.clone(), self.engine.clone());
+        // In a task, so that a cancelled caller cannot leave the engine and the ledger different.
+        let task = tokio::spawn(async move {
+            let result = contacts
+                .update(move |contacts: &mut Contacts| Ok(change(contacts.peer_keys.entry(id).or_default())))
+                .await;
+            engine
+                .set_key_policy(id, move || {
+                    contacts.get().peer_keys.get(&id).map(PeerKeys::get_policy).unwrap_or_default()
+                })
+                .await;
+            engine.store_decisions().await;
+            result
+        });
+        task.await.expect("no change panics")
+    }
+
+    /// Returns the other end of a `stream` whose TLS handshake has just ended.
+    ///
+    /// A key that has signed its own replacement is blocked: either its owner no longer trusts it, or a thief has it.
+    /// A firm without a trustline is accepted on that signature, since its first key would be accepted too.
+    pub(super) async fn identify_peer(&self, stream: &mut Stream) -> io::Result<Peer> {
+        let (signing_key, introduction) = self.introduction.exchange(stream).await?;
+        let first_key = introduction.first_key;
+        let status = match self.engine.look_up(move |node| node.get_key_status(first_key, signing_key)).await {
+            KeyStatus::UnknownFirm if introduction.has_revocation(first_key, signing_key) => KeyStatus::Accepted,
+            status @ KeyStatus::Unapproved(key)
+                if first_key != self.invitations.own_key && introduction.has_revocation(key, signing_key) =>
+            {
+                self.block_revoked_key(first_key, key).await.map_err(io::Error::other)?;
+                status
+            }
+            status => status,
+        };
+        Ok(Peer { first_key, signing_key, status })
+    }
+
+    /// Approves the replaced key with which an accepted `peer` opens its first trustline with this firm.
+    pub(super) async fn approve_new_peer(&self, peer: Peer) -> Result<(), ConfigError> {
+        if peer.signing_key == peer.first_key {
+            return Ok(());
+        }
+        let id = TrustlineId::from_keys(self.invitations.own_key, peer.first_key);
+        self.change_peer_keys(id, move |keys| _ = keys.approved_key.get_or_insert(peer.signing_key)).await
+    }
+
+    async fn block_revoked_key(&self, first_key: PublicKey, revoked_key: PublicKey) -> Result<(), ConfigError> {
+        let id = TrustlineId::from_keys(self.invitations.own_key, first_key);
+        let blocked_key =
+            self.invitations.contacts.get().peer_keys.get(&id).and_then(|keys| keys.get_policy().blocked_key);
+        // A change would prevail over an approval that the recovery record is about to return.
+        let is_recovering =
+            self.engine.look_up(|node| node.is_restored() && node.get_recovery_status().is_waiting).await;
+        if blocked_key != Some(revoked_key) && !is_recovering {
+            self.change_peer_keys(id, move |keys| keys.block_key(revoked_key, Some(REVOCATION_NOTE.into()))).await?;
+            tracing::warn!(trustline = %id, "the peer's key is blocked: {REVOCATION_NOTE}");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,35 @@
+//! Dialing, accepting and relaying the connections to other nodes.
+//!
+//! A connection is TLS 1.3 with both ends' Ed25519 keys as raw public keys. Every message on it is a big-endian
+//! 32-bit length and a postcard value. It starts with:
+//!
+//! 1. an `Introduction` from each end, if one of them has replaced its key;
+//! 2. an `AdmissionRequest` from the end that dialed;
+//! 3. the other end's acceptance or refusal;
+//! 4. a `Selection` from the trustline's sequencer, which makes this connection the current one.
+//!
+//! Each later message is a `Packet`. An invitation is accepted on a connection of its own. A relay forwards the bytes
+//! of either kind of connection, and is not an end of its TLS.
+
+mod connector;
+mod dialer;
+mod handshake;
+mod instances;
+mod invitations;
+mod keys;
+mod locator;
+mod quota;
+mod race;
+mod relay;
+mod slow_hosts;
+mod socket;
+#[cfg(test)]
+mod tests;
+mod tls;
+
+pub use dialer::run_dialer;
+use handshake::AdmissionRequest;
+pub use handshake::Endpoint;
+pub use locator::fetch_locator;
+pub use relay::Relay;
+pub use socket::{bind_listener, configure_stream};

@@ -1,0 +1,40 @@
+//! Reads bank statements, and finds the trustlines and invoices that their transactions name.
+
+mod attribution;
+mod balances;
+mod batches;
+mod camt;
+mod csv;
+mod direction;
+#[cfg(test)]
+mod evidence_tests;
+mod payers;
+#[cfg(test)]
+mod spelling_tests;
+mod statement;
+mod status;
+#[cfg(test)]
+mod tests;
+mod text;
+mod unknown_columns;
+
+pub use attribution::{KnownNumber, NumberIndex, NumberKind};
+pub use payers::{Payer, PayerIndex};
+pub use statement::{BankLayout, BankStatement, BankTransaction, is_iban};
+pub use text::list_clear_number_keys;
+
+use super::error::ImportError;
+use super::format::{FormatOptions, decode_file, is_xml};
+use super::invoices::pdf;
+
+/// Reads a camt or CSV file.
+pub fn parse_statement(bytes: &[u8], options: &FormatOptions) -> Result<BankStatement, ImportError> {
+    if pdf::is_pdf(bytes) {
+        return Err(ImportError::Pdf("and no bank statement in camt or CSV format"));
+    }
+    let text = decode_file(bytes, options)?;
+    let mut statement =
+        if is_xml(&text) { camt::parse_camt(&text, &options.own_name) } else { csv::parse_csv(text, options) }?;
+    statement.mark_repeated_credits();
+    Ok(statement)
+}

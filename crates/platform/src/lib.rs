@@ -1,0 +1,5 @@
+//! The calls of the operating system. This crate imports no other crate of the workspace.
+
+pub mod descriptors;
+pub mod files;
+pub mod random;

@@ -1,0 +1,298 @@
+//! Turns the rows of a complete export into a statement.
+
+use std::collections::{BTreeMap, HashSet};
+
+use sinbrook_formats::calendar::{to_civil_date, to_protocol_date};
+use sinbrook_formats::import::item::ItemStatus;
+use sinbrook_formats::import::{FileSide, ImportError, ImportItem, ItemKind, ParsedFile};
+use sinbrook_protocol::ledger::encoding::encode;
+use sinbrook_protocol::ledger::{
+    Document, DocumentBody, DocumentKind, Rejection, Statement, StatementHeader, StatementRow,
+};
+use sinbrook_protocol::{Amount, Digest};
+
+use super::counterparties::LinkResult;
+use super::draft::AccountDraft;
+use super::identity::{DocumentMatch, SavedDocument};
+use super::lists::AccountRows;
+use super::moved::MovedInvoices;
+use super::report::{ImportPlan, RowEffect, RowResult};
+use super::{Planner, Row};
+
+/// What the files state about one account.
+#[derive(Default)]
+struct StatedItems {
+    /// By saved number: the open amount, and the invoice unless this import posts it.
+    invoices: BTreeMap<String, (Amount, Option<SavedDocument>)>,
+    credits: Vec<Amount>,
+    /// The credit notes so far, which a second file may repeat.
+    credit_notes: HashSet<(String, Option<jiff::civil::Date>, Amount)>,
+}
+
+fn create_row_error(item: &ImportItem, cause: &str) -> ImportError {
+    let ImportItem { row, number, counterparty, .. } = item;
+    ImportError::AmbiguousExport(format!("row {}, {number:?} of {counterparty:?}: {cause}", row.unwrap_or_default()))
+}
+
+impl Planner<'_> {
+    /// Fails if a row of a statement may belong to a trustline, but does not prove what is open there.
+    pub(super) fn check_statement_rows(
+        &self,
+        files: &[ParsedFile],
+        rows: &[Row],
+        links: &[LinkResult],
+    ) -> Result<(), ImportError> {
+        for (Row { item, .. }, link) in
+            rows.iter().zip(links).filter(|(row, _)| self.is_statement(row.side) && !row.is_e_invoice)
+        {
+            match (link, &item.status) {
+                (_, ItemStatus::Closed(..)) => {}
+                (Err(error), _) if error.code == "ambiguous_counterparty" => {
+                    return Err(create_row_error(item, &error.message));
+                }
+                (Ok(_), ItemStatus::Unclear(cause)) if !item.is_overpaid => return Err(create_row_error(item, cause)),
+                _ => {}
+            }
+        }
+        // Otherwise a firm's other name would close all of its invoices.
+        let mut errors = rows.iter().zip(links).filter_map(|(row, link)| Some((row, link.as_ref().err()?)));
+        if let Some((row, error)) =
+            errors.find(|(row, error)| self.is_statement(row.side) && error.code == "other_seller")
+            && links.iter().all(Result::is_err)
+        {
+            return Err(create_row_error(row.item, &error.message));
+        }
+        let mut payments =
+            files.iter().filter(|file| self.is_statement(file.get_side())).flat_map(ParsedFile::list_hidden_payments);
+        let has_trustline = |item: &ImportItem| {
+            self.counterparties.find_customer_link(&item.counterparty, &item.counterparty_aliases).is_ok()
+        };
+        payments
+            .find(|(item, _)| has_trustline(item))
+            .map_or(Ok(()), |(item, cause)| Err(create_row_error(item, &cause)))
+    }
+
+    /// Plans the statement of `side`, after its new invoices. Returns what it shows as owed, unless the account is unused.
+    pub(super) fn plan_statement(
+        &self,
+        draft: &mut AccountDraft,
+        side: FileSide,
+        rows: &[Row],
+        moved_invoices: &MovedInvoices,
+        plan: &mut ImportPlan,
+    ) -> Result<Option<Amount>, ImportError> {
+        let (account, creditor) = (draft.account, draft.get_creditor(side));
+        let (summary, debtor) = (draft.state.get_account(creditor), creditor.get_opposite());
+        let has_items = !rows.is_empty() || draft.state.get_claims(creditor) > Amount::ZERO;
+        let has_history =
+            summary.statements[account.side].is_some() || summary.credit + summary.set_off_amount > Amount::ZERO;
+        let is_customer =
+            side == FileSide::Receivables && (draft.state.get_limit(debtor) > Amount::ZERO || !account.has_caught_up);
+        let Some(attestation) = self.attestation.as_ref().filter(|_| has_items || has_history || is_customer) else {
+            return Ok(None);
+        };
+        let posted_through = to_protocol_date(attestation.posted_through);
+        if let Some(last) = summary.statements[account.side].filter(|last| last.posted_through > posted_through) {
+            return Err(ImportError::OlderExport(attestation.posted_through, to_civil_date(last.posted_through)));
+        }
+        let (mut items, mut account_rows) =
+            (StatedItems::default(), AccountRows::new(self, draft, side, rows, moved_invoices));
+        for row in rows.iter().filter(|row| !row.is_e_invoice && !row.item.is_debit) {
+            let result = account_rows.state_row(draft, row, &mut items)?;
+            plan.set_result(draft, row, result);
+        }
+        let e_invoices: Vec<_> = rows.iter().copied().filter(|row| row.is_e_invoice).collect();
+        account_rows.plan_rows(draft, &e_invoices, plan);
+        let header = StatementHeader {
+            list: side.get_list(),
+            posted_through,
+            set_offs_through: self.context.get_booked_sequence(account),
+            credit: subtract_debits(Amount::sum_capped(items.credits.iter().copied()), rows)?,
+            next_payment_run: self
+                .options
+                .next_payment_run
+                .filter(|_| side == FileSide::Payables)
+                .map(to_protocol_date),
+        };
+        plan.summary.concerns.extend(check_booked_set_offs(draft, &items, header));
+        let stated_amount = Amount::sum_capped(items.invoices.values().map(|(open, _)| *open)) - header.credit;
+        let old_balance = draft.get_balance();
+        self.add_statement(draft, header, items).map_err(|error| {
+            ImportError::AmbiguousExport(format!("the statement of {:?} is refused: {error}", account.peer_name))
+        })?;
+        let decrease = old_balance - draft.get_balance();
+        plan.summary.concerns.extend(self.check_manual_netting(draft, header, decrease));
+        if !draft.has_statements() && has_items {
+            self.plan_old_peer_payment(draft, header, decrease, plan);
+        }
+        Ok(has_items.then_some(stated_amount))
+    }
+
+    /// Plans the parts of a statement, unless it repeats the last one and changes nothing.
+    fn add_statement(
+        &self,
+        draft: &mut AccountDraft,
+        header: StatementHeader,
+        items: StatedItems,
+    ) -> Result<(), Rejection> {
+        let rows: Vec<_> =
+            items.invoices.into_iter().map(|(invoice, (open, _))| StatementRow { invoice, open }).collect();
+        // An earlier statement of the same day may have had these rows too, so the time keeps the numbers distinct.
+        let content_hash = hex::encode(&Digest::compute(&[&encode(&(header, &rows))]).0[..16]);
+        let day_prefix = format!("{:?} {} ", header.list, to_civil_date(header.posted_through)).to_lowercase();
+        let id = self.format_unique_number(&format!("{day_prefix}{content_hash}"));
+        let parts = Statement::build_documents(&id, header, rows)?;
+        let last_number = draft.list_prefixed_numbers(draft.account.side, DocumentKind::Statement, &day_prefix).pop();
+        let is_equal = |(number, _): &(String, u64)| {
+            number.contains(&content_hash) && number.ends_with(&format!(" {0}/{0}", parts.len()))
+        };
+        let repeated_sequence = last_number.filter(is_equal).map(|(_, sequence)| sequence);
+        if repeated_sequence.is_some_and(|sequence| draft.is_last_queued(sequence)) {
+            return Ok(());
+        }
+        let (document_count, old_summary) = (draft.documents.len(), draft.summarize(header.list));
+        for part in parts {
+            match draft.add_document(part.clone()) {
+                // An old disk may lack the attested set-offs, which the log has by the time that the statement is sent.
+                Err(_) if !draft.account.has_caught_up && draft.has_statements() => draft.documents.push(part),
+                result => drop(result?),
+            }
+        }
+        if repeated_sequence.is_some()
+            && document_count == 0
+            && draft.account.has_caught_up
+            && draft.summarize(header.list) == old_summary
+        {
+            draft.documents.clear();
+        }
+        Ok(())
+    }
+
+    /// Returns a concern if receivables fall on a two-way trustline without the payables. A bookkeeper who nets the two
+    /// accounts by hand lowers both, and the peer's claims would stay clearable.
+    fn check_manual_netting(&self, draft: &AccountDraft, header: StatementHeader, decrease: Amount) -> Option<String> {
+        let (own_side, peer_side) = (draft.account.side, draft.account.side.get_opposite());
+        let payables = draft.state.get_account(peer_side).statements[own_side];
+        let has_payables = payables.is_some_and(|payables| payables.posted_through >= header.posted_through);
+        let has_bills = draft.state.get_claims(peer_side) > draft.state.get_account(own_side).credit;
+        (decrease > Amount::ZERO && has_bills && !has_payables).then(|| {
+            format!(
+                "{:?} is a supplier too, and what it owes falls by {decrease}; if you have netted that against its \
+                 bills, import the complete payables of the same day first",
+                draft.account.peer_name
+            )
+        })
+    }
+
+    /// Books the `decrease` of the balance as a payment, because the peer takes no statement.
+    fn plan_old_peer_payment(
+        &self,
+        draft: &mut AccountDraft,
+        header: StatementHeader,
+        decrease: Amount,
+        plan: &mut ImportPlan,
+    ) {
+        let account = draft.account;
+        // Unlike a statement, a payment is a difference from the log, so that must be the current one.
+        let is_booked = decrease > Amount::ZERO && account.has_caught_up;
+        if is_booked {
+            let value_date = Some(header.posted_through);
+            let body =
+                DocumentBody::Transfer { amount: decrease, invoices: Vec::new(), announcement: None, value_date };
+            draft.documents.push(Document { number: self.format_unique_number("statement"), body });
+        }
+        let effect = match decrease {
+            _ if is_booked => format!("the decrease of {decrease} is booked as one payment"),
+            Amount::ZERO => "it gets only the new invoices".into(),
+            _ => format!("the change of {} is not booked; import again once it has connected or upgraded", -decrease),
+        };
+        plan.warnings
+            .push(format!("{:?} runs an older release, so nothing is set off and {effect}", account.peer_name));
+    }
+}
+
+impl AccountRows<'_> {
+    /// Adds `row` to `items`, and posts it if it is a new invoice of this firm.
+    fn state_row(
+        &mut self,
+        draft: &mut AccountDraft,
+        row: &Row,
+        items: &mut StatedItems,
+    ) -> Result<RowResult, ImportError> {
+        let item = row.item;
+        let closing_reason = if let ItemStatus::Closed(_, reason) = &item.status { Some(reason) } else { None };
+        if row.result_index.is_none() || item.kind == ItemKind::CreditNote || item.is_overpaid {
+            let is_new = row.result_index.is_none()
+                || items.credit_notes.insert((item.number.clone(), item.issue_date, item.amount));
+            items.credits.extend(is_new.then_some(item.amount));
+            let reason = if is_new { "it counts as the account's credit" } else { "another file has it too" };
+            return Ok(RowResult::from_reason(closing_reason.map_or(reason, String::as_str)));
+        }
+        let (number, saved, result) = match (self.numbers.identify_item(draft, item), closing_reason) {
+            (Ok(DocumentMatch::Known(saved)), _) => {
+                let message = closing_reason.is_none().then(|| self.plan_exclusion(draft, item, &saved)).flatten();
+                let result = RowResult::from(RowEffect::Known(draft.get_state(&saved))).with_message(message);
+                (
+                    saved.number.clone(),
+                    Some(saved),
+                    closing_reason.map_or(result, |reason| RowResult::from_reason(reason)),
+                )
+            }
+            (_, Some(reason)) => return Ok(RowResult::from_reason(reason)),
+            (Err(error), None) => return Err(create_row_error(item, &error.message)),
+            (Ok(DocumentMatch::New(_)), None) if self.side == FileSide::Payables => {
+                return Ok(RowResult::from_reason(super::lists::UNPOSTED_BILL_REASON));
+            }
+            (Ok(DocumentMatch::New(number)), None) => {
+                (number.clone(), None, self.post_invoice(draft, item, number, true))
+            }
+        };
+        let (open, _) = items.invoices.entry(number.clone()).or_insert((item.amount, saved));
+        if *open != item.amount {
+            return Err(create_row_error(
+                item,
+                &format!("another row shows {open} of it as open, and this one {}", item.amount),
+            ));
+        }
+        Ok(RowResult { saved_number: Some(number.into()), ..result })
+    }
+}
+
+/// Returns what the debits among `rows` leave of the account's `credit`. A statement has no other field for them.
+fn subtract_debits(credit: Amount, rows: &[Row]) -> Result<Amount, ImportError> {
+    let mut identities = HashSet::new();
+    rows.iter().map(|row| row.item).filter(|item| item.is_debit).try_fold(credit, |credit, item| {
+        let cause = if !identities.insert((&item.number, item.issue_date, item.amount)) {
+            "another row has its number, date and amount, and may be the same debit".into()
+        } else if item.amount > credit {
+            format!(
+                "it is no invoice, and its open {} exceeds the customer's remaining credit of {credit}",
+                item.amount
+            )
+        } else {
+            return Ok(credit - item.amount);
+        };
+        Err(create_row_error(item, &format!("{cause}; apply it or replace it with an invoice, and export again")))
+    })
+}
+
+/// Returns a concern if the rows have more open than the set-offs that `header` attests as booked leave of their invoices.
+fn check_booked_set_offs(draft: &AccountDraft, items: &StatedItems, header: StatementHeader) -> Option<String> {
+    let creditor = header.list.get_creditor(draft.account.side);
+    let invoices = || items.invoices.values().filter_map(|(open, saved)| Some((*open, saved.as_ref()?)));
+    let set_offs = Some(draft.sum_set_offs(creditor, header.set_offs_through)).filter(|sums| !sums.is_empty())?;
+    let compute_excess = |(open, saved): (Amount, &SavedDocument)| {
+        let [booked, _] = *set_offs.get(&saved.sequence)?;
+        let excess = (open - (saved.amount - booked)).min(booked);
+        (excess > Amount::ZERO).then_some((excess, open, booked, saved.number.clone()))
+    };
+    let excesses: Vec<_> = invoices().filter_map(compute_excess).collect();
+    // A set-off that is booked on account leaves its invoices open.
+    let excess = Amount::sum_capped(excesses.iter().map(|(excess, ..)| *excess));
+    let (_, open, set_off, number) = excesses.first().filter(|_| excess > header.credit)?;
+    Some(format!(
+        "the rows of {:?} have {excess} more open than the attested set-offs leave: {number:?} has {open} open, \
+         although {set_off} of it is set off; book that export first, or attest an earlier one",
+        draft.account.peer_name
+    ))
+}

@@ -1,0 +1,4 @@
+//! Turns imports and news of money into documents. Each planner is a function of its input and of the logs.
+
+pub mod import;
+pub mod payments;

@@ -1,0 +1,599 @@
+//! From bank statements to documents.
+//!
+//! With the source `bank`, the days decide what is booked: each whole day once, and in order. The number of a row only
+//! recognizes a repeat. A row that the days exclude and that the log lacks becomes a question, so no money disappears.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jiff::ToSpan;
+use jiff::civil::Date;
+use serde::Serialize;
+use sinbrook_formats::calendar::{to_civil_date, to_protocol_date};
+use sinbrook_formats::import::bank::{BankLayout, BankStatement, BankTransaction};
+use sinbrook_formats::import::{ColumnLayout, ImportState, RowOutcome, SkippedItem};
+use sinbrook_protocol::ledger::{CreditOrigin, Document, DocumentBody, DocumentKind, PendingCredit, Source};
+use sinbrook_protocol::{Amount, LinkId, TrustlineId};
+use utoipa::ToSchema;
+
+use super::attestation::{EnteredCredits, UNENTERED_CAUSE, build_question};
+use super::classification::{Classifier, Part, Role};
+use super::numbers::{
+    CREDIT_LABEL, OWN_DEBIT_LABEL, RETURN_LABEL, format_number, format_prefix, get_transfer_id, list_row_keys,
+    split_number,
+};
+use super::{Account, AccountView, FirmView, LogReader, PaymentError, build_posted_through, format_text};
+
+/// The days that a transfer may take from the debtor's account to the creditor's.
+const MAX_TRANSFER_DAYS: i32 = 5;
+const REDATED_CAUSE: &str = "another file has a row of this amount on a nearby day, which may be this one";
+const TYPED_CAUSE: &str = "the source is typed; record it, or dismiss it if a typed payment has it";
+
+/// What the owner states about the files, and what an earlier release knew.
+#[derive(Default)]
+pub struct StatementOptions {
+    /// The files have every row of all bank accounts up to this day.
+    pub posted_through: Option<Date>,
+    /// The first day that they cover. The default is the start of their period, or else the day of their first row.
+    pub first_day: Option<Date>,
+    /// The keys of the rows that a release before 0.5.0 has booked, dismissed or listed.
+    pub archived_keys: BTreeSet<String>,
+    /// The last day of which such a release had a row, for each trustline.
+    pub archived_days: BTreeMap<TrustlineId, Date>,
+}
+
+/// What a row does to a trustline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum BankEffect {
+    /// It lowers the peer's debt.
+    Payment,
+    /// It lowers the clearable amount until the source has its day.
+    PendingCredit,
+    /// It is listed in `/v1/transfers` until the owner records or dismisses it.
+    Question,
+    /// It keeps invoices that this firm has paid out of set-offs.
+    OwnDebit,
+    /// An earlier import has covered it.
+    None,
+}
+
+/// A transaction that concerns a trustline, with its result.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct MatchedTransaction {
+    /// The row.
+    #[serde(flatten)]
+    pub transaction: BankTransaction,
+    /// Its result.
+    #[serde(flatten)]
+    pub outcome: RowOutcome,
+    /// What it does.
+    pub effect: BankEffect,
+    /// Its id in `/v1/transfers`.
+    pub transfer: Option<String>,
+    /// The number of its document on the trustline.
+    pub number: Option<String>,
+    /// The other party is the peer.
+    pub is_from_peer: bool,
+    /// The announcement that its text quotes.
+    pub announcement: Option<String>,
+    /// The invoices that its text names.
+    pub invoices: Vec<String>,
+}
+
+/// The result of importing a bank statement, or its preview.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct BankReport {
+    /// The recognized format.
+    pub layout: BankLayout,
+    /// The transactions that concern a trustline, in the order of the file, once for each such trustline.
+    pub items: Vec<MatchedTransaction>,
+    /// The other rows. `posted_through` attests that none of their credits is a customer's payment.
+    pub skipped: Vec<SkippedItem>,
+    /// With the source `bank`, the last whole day that the files seem to have, to be confirmed as `posted_through`.
+    #[schema(value_type = Option<String>, format = Date)]
+    pub proposed_posted_through: Option<Date>,
+    /// The files start after this day, which no import has covered, so `posted_through` books nothing. `from` states that
+    /// they cover it.
+    #[schema(value_type = Option<String>, format = Date)]
+    pub missing_day: Option<Date>,
+    /// What the owner should know about the whole import.
+    pub warnings: Vec<String>,
+    /// How the columns of a CSV file are read.
+    #[serde(flatten)]
+    pub column_layout: ColumnLayout,
+}
+
+/// A document of a [`StatementPlan`].
+#[derive(Clone, Debug)]
+pub struct PlannedDocument {
+    /// Its trustline.
+    pub link: LinkId,
+    /// The document.
+    pub document: Document,
+    /// The indexes of its report, and of its item there.
+    pub item_index: Option<(usize, usize)>,
+}
+
+/// What an import of bank statements does.
+#[derive(Clone, Debug, Default)]
+pub struct StatementPlan {
+    /// One for each file.
+    pub reports: Vec<BankReport>,
+    /// The documents, in the order in which each trustline must get them.
+    pub documents: Vec<PlannedDocument>,
+    /// The documents that post the days. Each may be issued only once its trustline has accepted all of `documents`.
+    pub attestations: Vec<(LinkId, Document)>,
+}
+
+/// The part of one trustline in a row.
+struct Row {
+    item_index: (usize, usize),
+    key: String,
+    role: Role,
+    amount: Amount,
+    /// The start of its number.
+    prefix: String,
+    /// It is a credit whose status says that it is not booked any longer.
+    is_cancelled: bool,
+    file_dates: FileDates,
+}
+
+/// How a file dates its rows.
+#[derive(Clone, Copy)]
+struct FileDates {
+    first_day: Option<Date>,
+    last_day: Option<Date>,
+    /// See [`BankStatement::missing_dates`].
+    missing_dates: [bool; 2],
+}
+
+/// Plans the import of `statements`, which the owner hands in together. `views` are all trustlines, indexed by link.
+pub fn plan_statements(
+    firm: &FirmView,
+    mut views: Vec<AccountView>,
+    logs: &impl LogReader,
+    statements: Vec<BankStatement>,
+    options: &StatementOptions,
+) -> Result<StatementPlan, PaymentError> {
+    let posted_through = options.posted_through;
+    posted_through.map_or(Ok(()), |day| firm.check_posted_day(day))?;
+    if posted_through.is_some() && firm.source == Source::Books {
+        return Err(PaymentError::Invalid(
+            "the source is books, so only a complete export takes posted_through".into(),
+        ));
+    }
+    let first_day = options.first_day.or(statements.iter().filter_map(BankStatement::get_first_day).min());
+    let last_day = statements.iter().filter_map(BankStatement::get_last_day).max();
+    let transactions = statements.iter().flat_map(|statement| statement.items.iter().chain(&statement.cancelled));
+    let classifier = Classifier::load(&firm.currency, &views, logs, transactions)?;
+    let (mut plan, mut rows_by_link) = (StatementPlan::default(), BTreeMap::new());
+    for (index, statement) in statements.into_iter().enumerate() {
+        plan.reports.push(classify_rows(&classifier, &views, statement, index, &mut rows_by_link));
+    }
+    drop(classifier);
+    let mut gap_days = Vec::new();
+    for view in &mut views {
+        let (link, rows) = (view.link, rows_by_link.remove(&view.link).unwrap_or_default());
+        plan.documents.extend(view.adopt_source(firm).map(|document| PlannedDocument {
+            link,
+            document,
+            item_index: None,
+        }));
+        let (source, old_day) = view.get_source();
+        let mut new_day = posted_through.filter(|day| source != Source::Books && Some(*day) > old_day);
+        let next_day = old_day.and_then(|day| day.tomorrow().ok()).filter(|_| source == Source::Bank);
+        if new_day.is_some() && next_day.is_some_and(|day| first_day.is_none_or(|first_day| first_day > day)) {
+            gap_days.extend(next_day);
+            new_day = None;
+        }
+        if !rows.is_empty() || new_day.is_some() {
+            let period = Period { source, old_day, new_day };
+            view.read(logs, |account| {
+                AccountPlanner { account, firm, options, period, entered: None, plan: &mut plan }.plan_rows(rows)
+            })?;
+        }
+        plan.attestations.extend(new_day.map(|day| (link, build_posted_through(day, next_day))));
+    }
+    let warning = describe_days(firm, posted_through, &gap_days);
+    for report in &mut plan.reports {
+        report.proposed_posted_through =
+            last_day.min(firm.today.yesterday().ok()).filter(|_| firm.source == Source::Bank);
+        report.missing_day = gap_days.iter().min().copied();
+        report.warnings.extend(warning.clone());
+    }
+    plan.remove_skipped_items();
+    Ok(plan)
+}
+
+/// Returns why the credits of an import are not booked, if the owner can change that.
+fn describe_days(firm: &FirmView, posted_through: Option<Date>, gap_days: &[Date]) -> Option<String> {
+    Some(match (firm.source, posted_through, gap_days.iter().min()) {
+        (_, _, Some(day)) => format!(
+            "the files start after {day}, so no day is posted on {} trustlines and their credits are only pending; \
+             import a statement that starts by that day, or set --from to {day} if these files cover it",
+            gap_days.len()
+        ),
+        (Source::Bank, None, _) => {
+            "the credits are only pending until you confirm their days with --posted-through".into()
+        }
+        (Source::Typed, ..) => "the source of payments is typed, so each credit awaits your decision; the source bank \
+                                books them by itself"
+            .into(),
+        _ => return None,
+    })
+}
+
+/// Returns the report of `statement` without results, and adds its rows to those of their trustlines.
+fn classify_rows(
+    classifier: &Classifier,
+    views: &[AccountView],
+    statement: BankStatement,
+    report_index: usize,
+    rows_by_link: &mut BTreeMap<LinkId, Vec<Row>>,
+) -> BankReport {
+    let (first_day, last_day) = (statement.get_first_day(), statement.get_last_day());
+    let file_dates = FileDates { first_day, last_day, missing_dates: statement.missing_dates };
+    let BankStatement { layout, items: transactions, mut skipped, cancelled, column_layout, .. } = statement;
+    let (keys, booked_count) = (list_row_keys(transactions.iter().chain(&cancelled)), transactions.len());
+    let empty_rows = skipped.iter().filter(|row| row.amount.is_none() && classifier.is_peer(&row.counterparty));
+    let describe_row = |row: &SkippedItem| {
+        format!("row {} names {:?} and has no amount, so it is skipped", row.row.unwrap_or_default(), row.counterparty)
+    };
+    let (warnings, mut items) = (empty_rows.map(describe_row).collect(), Vec::with_capacity(booked_count));
+    for (index, (mut transaction, key)) in transactions.into_iter().chain(cancelled).zip(keys).enumerate() {
+        let (parts, is_cancelled) = (classifier.classify(&transaction), index >= booked_count);
+        (transaction.other_text, transaction.other_names) = Default::default();
+        match parts {
+            Err(_) if is_cancelled => {}
+            Err(_) if transaction.is_reversal && transaction.amount < Amount::ZERO => {
+                let mut item = MatchedTransaction::new(transaction);
+                let message = "it is a return that names no firm and no invoice; if it returns a customer's payment, \
+                               issue an invoice for it";
+                item.outcome.set_state(ImportState::Unmatched, message.into());
+                items.push(item);
+            }
+            Err(cause) => skipped.push(transaction.to_skipped(cause)),
+            Ok(parts) => {
+                for Part { link, role, amount, invoices, announcement, is_from_peer } in parts {
+                    let label = match role {
+                        Role::Credit | Role::UnclearCredit(_) => CREDIT_LABEL,
+                        Role::UnclearDebit(_) => RETURN_LABEL,
+                        Role::OwnDebit => OWN_DEBIT_LABEL,
+                    };
+                    let prefix = format_prefix(label, transaction.value_date, transaction.amount);
+                    let item_index = (report_index, items.len());
+                    let row = Row { item_index, key: key.clone(), role, amount, prefix, is_cancelled, file_dates };
+                    rows_by_link.entry(link).or_default().push(row);
+                    let (view, item) = (&views[link.get_index()], MatchedTransaction::new(transaction.clone()));
+                    let (trustline_id, peer_name) = (Some(view.id), Some(view.peer_name.clone()));
+                    let outcome = RowOutcome { trustline_id, peer_name, ..RowOutcome::default() };
+                    items.push(MatchedTransaction { outcome, invoices, announcement, is_from_peer, ..item });
+                }
+            }
+        }
+    }
+    BankReport { layout, items, skipped, proposed_posted_through: None, missing_day: None, warnings, column_layout }
+}
+
+impl MatchedTransaction {
+    fn new(transaction: BankTransaction) -> Self {
+        let (outcome, transfer, number, is_from_peer, announcement, invoices) = Default::default();
+        Self { transaction, outcome, effect: BankEffect::None, transfer, number, is_from_peer, announcement, invoices }
+    }
+}
+
+impl StatementPlan {
+    /// Removes the items of cancelled credits that were never booked, which their report lists as skipped.
+    fn remove_skipped_items(&mut self) {
+        let is_kept = |item: &MatchedTransaction| item.effect != BankEffect::None || item.outcome.message.is_some();
+        let list_removed =
+            |report: &BankReport| (0..report.items.len()).filter(|index| !is_kept(&report.items[*index])).collect();
+        let removed: Vec<Vec<_>> = self.reports.iter().map(list_removed).collect();
+        for (report_index, index) in self.documents.iter_mut().filter_map(|planned| planned.item_index.as_mut()) {
+            *index -= removed[*report_index].partition_point(|other| other < index);
+        }
+        self.reports.iter_mut().for_each(|report| report.items.retain(is_kept));
+    }
+}
+
+/// Returns the days on which another file may show a row of `day`.
+fn list_nearby_days(day: Date) -> impl Iterator<Item = Date> {
+    (-MAX_TRANSFER_DAYS..=MAX_TRANSFER_DAYS).filter_map(move |offset| day.checked_add(offset.days()).ok())
+}
+
+/// The days of one account.
+#[derive(Clone, Copy)]
+struct Period {
+    source: Source,
+    /// The posted day before the import.
+    old_day: Option<Date>,
+    /// The later day that the import posts.
+    new_day: Option<Date>,
+}
+
+/// What to do with a row.
+enum Action {
+    Book,
+    /// It has the origin, and the cause that the owner reads.
+    Report(CreditOrigin, String),
+    Skip(&'static str),
+}
+
+struct AccountPlanner<'a, 'b> {
+    account: &'a mut Account<'b>,
+    firm: &'a FirmView,
+    options: &'a StatementOptions,
+    period: Period,
+    /// With the source `typed`, the credits since the first row, if that is of a posted day.
+    entered: Option<EnteredCredits>,
+    plan: &'a mut StatementPlan,
+}
+
+impl AccountPlanner<'_, '_> {
+    fn plan_rows(&mut self, mut rows: Vec<Row>) {
+        let first_index = self.plan.documents.len();
+        let first_day = rows.iter().map(|row| self.get_item(row).transaction.booking_date).min();
+        self.entered = (first_day
+            .filter(|day| self.period.source == Source::Typed && Some(*day) <= self.period.old_day))
+        .map(|day| self.account.read_entered_credits(to_protocol_date(day)));
+        // The number of rows with each prefix that this import books or asks about without a pending credit of their own.
+        let mut new_counts = BTreeMap::<String, usize>::new();
+        rows.sort_by(|first, second| (first.item_index.0, &first.prefix).cmp(&(second.item_index.0, &second.prefix)));
+        // The prefixes of the earlier files' rows, by the dates that those files lack.
+        let mut earlier_prefixes = BTreeSet::new();
+        for file_rows in rows.chunk_by(|first, second| first.item_index.0 == second.item_index.0) {
+            let mut absent_counts = self.count_absent_payments(file_rows, &earlier_prefixes);
+            for group in file_rows.chunk_by(|first, second| first.prefix == second.prefix) {
+                let count = self.plan_group(group, &mut absent_counts);
+                *new_counts.entry(group[0].prefix.clone()).or_default() += count;
+                earlier_prefixes.insert((group[0].prefix.as_str(), group[0].file_dates.missing_dates));
+            }
+        }
+        let reports = &self.plan.reports;
+        self.plan.documents[first_index..].sort_by_key(|planned| {
+            planned
+                .item_index
+                .map(|(report, index)| (reports[report].items[index].transaction.booking_date, report, index))
+        });
+        if let Some(day) = self.period.new_day {
+            self.keep_unlisted_credits(new_counts);
+            self.account.plan_unbooked_credits(day).into_iter().for_each(|question| self.add_document(question, None));
+        }
+    }
+
+    /// Counts by prefix the payments that the file of `rows` lacks, and may show on another day: it covers their day, or
+    /// they are among the `earlier_prefixes` of a file with other date columns.
+    fn count_absent_payments(
+        &self,
+        rows: &[Row],
+        earlier_prefixes: &BTreeSet<(&str, [bool; 2])>,
+    ) -> BTreeMap<String, usize> {
+        let (FileDates { first_day, last_day, missing_dates }, mut counts) = (rows[0].file_dates, BTreeMap::new());
+        let booking_rows =
+            rows.iter().filter(|row| self.period.source == Source::Bank && matches!(row.role, Role::Credit));
+        let days = BTreeSet::from_iter(booking_rows.map(|row| self.get_item(row).transaction.value_date));
+        for month in BTreeSet::from_iter(days.into_iter().flat_map(list_nearby_days).map(Date::first_of_month)) {
+            let month_prefix = format!("{CREDIT_LABEL} {}", month.strftime("%Y-%m-"));
+            for number in
+                BTreeSet::from_iter(self.account.list_own_numbers(DocumentKind::Payment, &month_prefix, usize::MAX))
+            {
+                let Some((prefix, day, _)) = split_number(&number) else { continue };
+                let mut formats = earlier_prefixes.range((prefix, [false; 2])..=(prefix, [true; 2]));
+                if (first_day..=last_day).contains(&Some(day)) || formats.any(|(_, other)| *other != missing_dates) {
+                    *counts.entry(prefix.to_owned()).or_insert(0_usize) += 1;
+                }
+            }
+        }
+        for row in rows {
+            counts.get_mut(&row.prefix).into_iter().for_each(|count| *count = count.saturating_sub(1));
+        }
+        counts.retain(|_, count| *count > 0);
+        counts
+    }
+
+    /// Removes a payment that `row` may repeat under another date from `absent_counts`, and returns whether it had one.
+    fn take_redated_payment(&self, row: &Row, absent_counts: &mut BTreeMap<String, usize>) -> bool {
+        let BankTransaction { value_date, amount, .. } = self.get_item(row).transaction;
+        !absent_counts.is_empty()
+            && list_nearby_days(value_date).any(|day| {
+                let count = absent_counts.get_mut(&format_prefix(CREDIT_LABEL, day, amount));
+                count.filter(|count| **count > 0).map(|count| *count -= 1).is_some()
+            })
+    }
+
+    fn get_item(&self, row: &Row) -> &MatchedTransaction {
+        &self.plan.reports[row.item_index.0].items[row.item_index.1]
+    }
+
+    /// Returns whether the credit `row` follows the last complete export, and no typed payment may be its money.
+    fn is_unentered(&self, row: &Row) -> bool {
+        let (item, side) = (self.get_item(row), self.account.view.side);
+        let day = to_protocol_date(item.transaction.booking_date);
+        self.account.state.get_account(side).statements[side].is_none_or(|header| header.posted_through < day)
+            && self.entered.as_ref().is_some_and(|entered| !entered.may_record_row(day, &item.invoices))
+    }
+
+    /// Plans the `rows` of one file whose numbers have the same prefix. Returns how many are new to the log, and no
+    /// longer only pending.
+    fn plan_group(&mut self, rows: &[Row], absent_counts: &mut BTreeMap<String, usize>) -> usize {
+        let (prefix, id) = (&rows[0].prefix, self.account.view.id);
+        let list_numbers = |kind| BTreeSet::from_iter(self.account.list_own_numbers(kind, prefix, usize::MAX));
+        let recording_kind =
+            if prefix.starts_with(RETURN_LABEL) { DocumentKind::Invoice } else { DocumentKind::Payment };
+        let (recorded, reported) = (list_numbers(recording_kind), list_numbers(DocumentKind::PendingCredit));
+        let mut decided: BTreeSet<_> = recorded.iter().cloned().chain(list_numbers(DocumentKind::Dismissal)).collect();
+        for number in &reported {
+            let body =
+                self.account.find_own_document(DocumentKind::PendingCredit, number).map(|document| document.body);
+            if !matches!(
+                body,
+                Some(DocumentBody::PendingCredit(PendingCredit { origin: CreditOrigin::BankCredit, .. }))
+            ) {
+                decided.insert(number.clone());
+            }
+        }
+        let numbers = Vec::from_iter(rows.iter().map(|row| format_number(prefix, id, &row.key)));
+        // Another file may have printed these rows differently.
+        let mut other_count = decided.len() - numbers.iter().filter(|number| decided.contains(*number)).count();
+        let (mut new_count, booked_count) = (0, rows.iter().filter(|row| !row.is_cancelled).count());
+        for (row, number) in rows.iter().zip(numbers) {
+            let is_pending = reported.contains(&number);
+            let action = if row.is_cancelled {
+                self.plan_cancellation(row, recorded.len() > booked_count);
+                continue;
+            } else if decided.contains(&number) || self.options.archived_keys.contains(&row.key) {
+                Action::Skip("an earlier import has it")
+            } else {
+                let has_similar = other_count > 0;
+                other_count = other_count.saturating_sub(1);
+                match self.choose_action(row, has_similar) {
+                    Action::Report(..) | Action::Skip(_) if is_pending => Action::Skip("an earlier import has it"),
+                    // The number of a pending row is taken, so `keep_unlisted_credits` asks about it.
+                    Action::Book if self.take_redated_payment(row, absent_counts) => match is_pending {
+                        true => Action::Skip(REDATED_CAUSE),
+                        false => Action::Report(CreditOrigin::UnclearCredit, REDATED_CAUSE.into()),
+                    },
+                    action => action,
+                }
+            };
+            new_count += usize::from(
+                !is_pending && !matches!(action, Action::Skip(_) | Action::Report(CreditOrigin::BankCredit, _)),
+            );
+            self.apply_action(row, number, action);
+        }
+        new_count
+    }
+
+    /// Decides about a `row` that no document records. With `has_similar`, the log has another row of its day and
+    /// amount that its file lacks.
+    fn choose_action(&self, row: &Row, has_similar: bool) -> Action {
+        let Period { source, old_day, new_day } = self.period;
+        let day = Some(self.get_item(row).transaction.booking_date);
+        let is_archived = day <= self.options.archived_days.get(&self.account.view.id).copied();
+        let (origin, doubt) = match &row.role {
+            Role::OwnDebit => return Action::Report(CreditOrigin::OwnDebit, "the debtor has paid it".into()),
+            Role::Credit => (CreditOrigin::UnclearCredit, None),
+            Role::UnclearCredit(cause) => (CreditOrigin::UnclearCredit, Some(cause.clone())),
+            Role::UnclearDebit(cause) => (CreditOrigin::UnclearDebit, Some(cause.clone())),
+        };
+        let similar_cause =
+            has_similar.then(|| "another file has a row of this day and amount, which may be this one".into());
+        if source != Source::Bank {
+            return match origin {
+                CreditOrigin::UnclearCredit if day <= old_day && !has_similar && self.is_unentered(row) => {
+                    Action::Report(origin, UNENTERED_CAUSE.into())
+                }
+                _ if day <= old_day => Action::Skip("the source has all payments of its day"),
+                CreditOrigin::UnclearDebit if source == Source::Books => Action::Skip("the next export has it"),
+                CreditOrigin::UnclearDebit => Action::Report(origin, similar_cause.or(doubt).unwrap_or_default()),
+                // The owner may take the import itself for the booking, so the new day must not end this credit.
+                _ if day <= new_day => Action::Report(origin, similar_cause.or(doubt).unwrap_or(TYPED_CAUSE.into())),
+                _ => Action::Report(
+                    CreditOrigin::BankCredit,
+                    similar_cause.or(doubt).unwrap_or(
+                        if source == Source::Typed { TYPED_CAUSE } else { "no export has its day yet" }.into(),
+                    ),
+                ),
+            };
+        }
+        let is_covered = day <= old_day || is_archived;
+        match doubt {
+            _ if day < self.firm.bank_from => Action::Skip("it precedes the first day of the source"),
+            _ if is_covered && has_similar => Action::Skip("its day is booked"),
+            None if is_covered => Action::Report(origin, "its day is booked, but the earlier files lacked it".into()),
+            Some(cause) => Action::Report(origin, similar_cause.unwrap_or(cause)),
+            None if day > new_day => Action::Report(CreditOrigin::BankCredit, "its day is not booked yet".into()),
+            None => similar_cause.map_or(Action::Book, |cause| Action::Report(origin, cause)),
+        }
+    }
+
+    /// Asks about a cancelled credit, if its day and amount have more payments than its file has booked rows.
+    fn plan_cancellation(&mut self, row: &Row, has_payment: bool) {
+        let prefix = row.prefix.replacen(CREDIT_LABEL, RETURN_LABEL, 1);
+        let number = format_number(&prefix, self.account.view.id, &format!("cancelled {prefix}"));
+        if has_payment && self.account.find_own_document(DocumentKind::PendingCredit, &number).is_none() {
+            let cause = "it is booked, but a later file shows it as cancelled";
+            self.apply_action(row, number, Action::Report(CreditOrigin::UnclearDebit, cause.into()));
+        }
+    }
+
+    fn apply_action(&mut self, row: &Row, number: String, action: Action) {
+        let item = &mut self.plan.reports[row.item_index.0].items[row.item_index.1];
+        let (amount, invoices, day) =
+            (row.amount, item.invoices.clone(), to_protocol_date(item.transaction.booking_date));
+        let body = match action {
+            Action::Skip(cause) => {
+                item.outcome.set_state(ImportState::AlreadySaved, cause.into());
+                return self.describe_open_row(row, number);
+            }
+            Action::Book => {
+                item.effect = BankEffect::Payment;
+                let announcement = item.announcement.clone();
+                match self.account.view.ledger_version {
+                    ..7 => DocumentBody::Transfer { amount, invoices, announcement, value_date: Some(day) },
+                    _ => DocumentBody::BankPayment { amount, invoices, announcement, value_date: day },
+                }
+            }
+            Action::Report(origin, cause) => {
+                let text = Some(format_text(&cause, item.is_from_peer.then_some(&item.transaction.reference)));
+                item.transfer = Some(get_transfer_id(self.account.view.id, &number));
+                item.set_pending(origin, cause, self.period.source);
+                let day = if origin == CreditOrigin::OwnDebit { day.add_days(MAX_TRANSFER_DAYS) } else { day };
+                DocumentBody::PendingCredit(PendingCredit { amount, day, invoices, origin, text })
+            }
+        };
+        item.number = Some(number.clone());
+        self.add_document(Document { number, body }, Some(row.item_index));
+    }
+
+    /// Makes the report show that the known `row` with `number` still needs a decision, if it does.
+    fn describe_open_row(&mut self, row: &Row, number: String) {
+        let item = &mut self.plan.reports[row.item_index.0].items[row.item_index.1];
+        if let Some(transfer) = self.account.find_undecided_row(&number, self.period.source, self.period.old_day) {
+            item.outcome.set_state(ImportState::Unmatched, transfer.message);
+            (item.transfer, item.number) = (Some(transfer.id), Some(number));
+        }
+    }
+
+    /// Turns each pending bank credit into a question that the new day would end although no row has replaced it, as
+    /// when it is from another bank account. `new_counts` has the rows that may replace one under another number.
+    fn keep_unlisted_credits(&mut self, mut new_counts: BTreeMap<String, usize>) {
+        let mut questions = Vec::new();
+        self.account.visit_open_credits(|number, credit, _| {
+            let is_ended =
+                credit.origin == CreditOrigin::BankCredit && Some(to_civil_date(credit.day)) <= self.period.new_day;
+            let Some((prefix, ..)) = split_number(number).filter(|_| is_ended) else { return };
+            match new_counts.get_mut(prefix) {
+                Some(count @ 1..) => *count -= 1,
+                _ => questions.push((prefix.to_owned(), number.to_owned(), credit.clone())),
+            }
+        });
+        for (prefix, number, credit) in questions {
+            let number = format_number(&prefix, self.account.view.id, &number);
+            let cause = "an earlier file had it, and its day was posted without it";
+            self.add_document(build_question(number, credit, cause), None);
+        }
+    }
+
+    fn add_document(&mut self, document: Document, item_index: Option<(usize, usize)>) {
+        self.account.add_document(document.clone());
+        self.plan.documents.push(PlannedDocument { link: self.account.view.link, document, item_index });
+    }
+}
+
+impl MatchedTransaction {
+    fn set_pending(&mut self, origin: CreditOrigin, cause: String, source: Source) {
+        self.effect = match origin {
+            CreditOrigin::OwnDebit => BankEffect::OwnDebit,
+            CreditOrigin::BankCredit => BankEffect::PendingCredit,
+            _ => BankEffect::Question,
+        };
+        match self.effect {
+            BankEffect::OwnDebit => {
+                self.outcome.message = Some("it keeps what this firm has paid out of set-offs".into())
+            }
+            BankEffect::PendingCredit if source != Source::Typed => self.outcome.set_state(ImportState::Held, cause),
+            _ => self.outcome.set_state(ImportState::Unmatched, cause),
+        }
+    }
+}

@@ -1,0 +1,322 @@
+//! Runs scripts against the planners and the real ledger, without a node.
+
+mod scenarios;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use jiff::civil::{Date, date};
+use serde_json::json;
+use sinbrook_formats::calendar::to_protocol_date;
+use sinbrook_formats::import::FormatOptions;
+use sinbrook_formats::import::bank::parse_statement;
+use sinbrook_formats::test_support::{build_reserve, build_settle, build_terms};
+use sinbrook_protocol::identity::Authenticator;
+use sinbrook_protocol::ledger::*;
+use sinbrook_protocol::{Amount, LinkId, Time, TrustlineId};
+use sinbrook_reports::ReportError;
+
+use super::*;
+
+const PEER_NAMES: [&str; 2] = ["Corner Bakery", "Bäckerei Müller"];
+const OWN_SIDE: Side = Side::Sequencer;
+
+/// Returns that day of January 2027. Invoices are dated the 2nd, and today is the 15th.
+fn parse_day(text: &str) -> Date {
+    date(2027, 1, text.parse().unwrap())
+}
+
+struct Log {
+    replay: Replay,
+    numbers: BTreeMap<DocumentKey, u64>,
+}
+
+impl History for Log {
+    fn find_document(&mut self, key: &DocumentKey) -> Option<DocumentRecord> {
+        self.replay.split().1.find_document(key)
+    }
+
+    fn read_rows(&self, queue: Queue, from: Position, limit: usize) -> Vec<(Position, Row)> {
+        self.replay.clone().split().1.read_rows(queue, from, limit)
+    }
+}
+
+impl AccountLog for Log {
+    fn list_numbers(&self, issuer: Side, kind: DocumentKind, prefix: &str, limit: usize) -> Vec<(String, u64)> {
+        let is_match = |key: &DocumentKey| (key.issuer, key.kind) == (issuer, kind) && key.number.starts_with(prefix);
+        let matches = self.numbers.iter().filter(|(key, _)| is_match(key)).take(limit);
+        matches.map(|(key, sequence)| (key.number.clone(), *sequence)).collect()
+    }
+}
+
+/// A firm with one trustline for each of [`PEER_NAMES`].
+struct Mill {
+    firm: FirmView,
+    logs: RefCell<Vec<Log>>,
+    /// The number of documents after which the next import is killed.
+    document_limit: Option<usize>,
+}
+
+impl LogReader for Mill {
+    fn read_account<T>(
+        &self,
+        link: LinkId,
+        query: impl FnOnce(&TrustlineState, &mut dyn AccountLog) -> T,
+    ) -> Result<T, ReportError> {
+        let log = &mut self.logs.borrow_mut()[link.get_index()];
+        Ok(query(&log.replay.state.clone(), log))
+    }
+}
+
+impl Mill {
+    fn new() -> Self {
+        let (source, bank_from, bank_posted_through) = Default::default();
+        let firm = FirmView { source, bank_from, bank_posted_through, currency: "EUR".into(), today: parse_day("15") };
+        let logs = [1, 2].map(|id| Log { replay: Replay::new(TrustlineId([id; 16])), numbers: BTreeMap::new() });
+        let mill = Self { firm, logs: RefCell::new(logs.into()), document_limit: None };
+        for (index, side) in [0, 1].into_iter().flat_map(|index| Side::ALL.map(|side| (index, side))) {
+            let profile = Profile { name: "Firm".into(), currency: "EUR".into(), ..Profile::default() };
+            let body = DocumentBody::build_opening(profile, build_terms(None));
+            mill.issue_document(index, side, Document { number: "open".into(), body }).unwrap();
+        }
+        mill
+    }
+
+    fn get_time(&self) -> Time {
+        Time(i64::from(to_protocol_date(self.firm.today).0) * 86_400_000_000)
+    }
+
+    fn append_entry(&self, index: usize, author: Side, operation: Operation) -> Result<(), Rejection> {
+        let log = &mut self.logs.borrow_mut()[index];
+        let sequence = log.replay.state.head.entry_count + 1;
+        let origin = match author {
+            Side::Sequencer => Origin::Sequencer,
+            Side::Follower => Origin::Follower { nonce: sequence, authenticator: Authenticator([0; 16]) },
+        };
+        let entry = Entry { booked_at: self.get_time(), origin, rules: EntryRules::Version7, operation };
+        log.replay.apply(&entry)?;
+        log.numbers.extend(entry.get_index_items(sequence, false).map(|(key, _)| (key, sequence)));
+        Ok(())
+    }
+
+    /// Appends `document`, unless it is a repeat or has no effect.
+    fn issue_document(&self, index: usize, issuer: Side, document: Document) -> Result<(), String> {
+        let earlier = self.logs.borrow_mut()[index].find_document(&document.get_key(issuer));
+        if earlier.is_some_and(|earlier| Submission::from(document.clone()).is_repeat_of(&earlier.document)) {
+            return Ok(());
+        }
+        match self.append_entry(index, issuer, Operation::Document(document)) {
+            Err(Rejection::Covered | Rejection::NoEffect) => Ok(()),
+            result => result.map_err(|rejection| rejection.to_string()),
+        }
+    }
+
+    fn list_views(&self) -> Vec<AccountView> {
+        let build_view = |(log, index): (&Log, u8)| AccountView {
+            link: LinkId(index.into()),
+            id: TrustlineId([index + 1; 16]),
+            side: OWN_SIDE,
+            peer_name: PEER_NAMES[usize::from(index)].into(),
+            account_code: None,
+            has_caught_up: true,
+            ledger_version: 7,
+            state: log.replay.state.clone(),
+            queued_documents: Vec::new(),
+        };
+        self.logs.borrow().iter().zip(0..).map(build_view).collect()
+    }
+
+    /// Returns the transfers that need a decision, by trustline and then by number.
+    fn list_transfers(&self) -> Vec<Transfer> {
+        let mut transfers = Vec::new();
+        for view in self.list_views() {
+            view.read(self, |account| account.visit_transfers(|transfer| transfers.push(transfer))).unwrap();
+        }
+        transfers.retain(|transfer| transfer.needs_decision);
+        transfers.sort_by_key(|transfer| (transfer.trustline_id, transfer.number.clone()));
+        transfers
+    }
+
+    /// Imports `files`. One without a header has rows of a day, a name, an amount and a text, separated by `/`.
+    fn import_files(&mut self, files: &str, days: &[&str]) -> Result<(), String> {
+        let parse_file = |text: &str| {
+            let rows = text.split(" / ").map(|row| format!("2027-01-0{row}\n"));
+            let has_header = text.contains('\n') || text.starts_with('<');
+            let text =
+                if has_header { text.into() } else { format!("Date,Name,Amount,Text\n{}", String::from_iter(rows)) };
+            parse_statement(text.as_bytes(), &FormatOptions::default()).unwrap()
+        };
+        let [posted_through, first_day] = [0, 1].map(|index| days.get(index).map(|day| parse_day(day)));
+        let options = StatementOptions { posted_through, first_day, ..StatementOptions::default() };
+        let statements = files.split(" + ").map(parse_file).collect();
+        let plan = plan_statements(&self.firm, self.list_views(), self, statements, &options);
+        let StatementPlan { documents, attestations, .. } = plan.map_err(|error| error.to_string())?;
+        let documents = documents.into_iter().map(|planned| (planned.link, planned.document)).chain(attestations);
+        let mut documents = documents.take(self.document_limit.take().unwrap_or(usize::MAX));
+        documents.try_for_each(|(link, document)| self.issue_document(link.get_index(), OWN_SIDE, document))
+    }
+
+    fn type_payment(&self, index: usize, mut request: serde_json::Value) -> Result<(), String> {
+        let views = self.list_views();
+        request["trustline_id"] = json!(views[index].id);
+        let request: PaymentRequest = serde_json::from_value(request).unwrap();
+        let transfer = request.transfer.as_ref().map(|id| Ok(Transfer::find(&views, self, id)?.1));
+        let plan = views[index].read(self, |account| account.plan_payment(&self.firm, &request, transfer)).unwrap();
+        let TypedPlan { leading, document } = plan.map_err(|error| error.to_string())?;
+        leading.into_iter().chain([document]).try_for_each(|document| self.issue_document(index, OWN_SIDE, document))
+    }
+
+    /// Issues `document`, which posts `day`, as the service does.
+    fn post_day(&self, index: usize, day: Option<Date>, document: Document) -> Result<(), String> {
+        let list_questions = |account: &mut Account| day.map(|day| account.plan_unbooked_credits(day));
+        let questions = self.list_views()[index].read(self, list_questions).unwrap().unwrap_or_default();
+        questions.into_iter().chain([document]).try_for_each(|document| self.issue_document(index, OWN_SIDE, document))
+    }
+
+    /// Runs one step. A final `@2` selects the second trustline, and a `!` after the command confirms it.
+    fn run_step(&mut self, step: &str) -> Result<(), String> {
+        let (step, files) = step.split_once(": ").unwrap_or((step, ""));
+        let (step, index) = step.strip_suffix(" @2").map_or((step, 0), |step| (step, 1));
+        let mut words = Vec::from_iter(step.split(' '));
+        let decision = words[0].ends_with('!').then_some("record");
+        words[0] = words[0].trim_end_matches('!');
+        let list_numbers = |numbers: &[&str]| Vec::from_iter(numbers.iter().map(|number| number.to_string()));
+        let parse_amount = |text: &str| text.parse::<Amount>().unwrap();
+        let (issuer, number, body) = match words[..] {
+            ["source", source, ref days @ ..] => {
+                self.firm.source = serde_json::from_value(json!(source)).unwrap();
+                self.firm.bank_from = days.first().map(|day| parse_day(day));
+                let day = self.firm.bank_from.and_then(|day| day.yesterday().ok());
+                return (0..2).try_for_each(|index| self.post_day(index, day, self.firm.build_source()));
+            }
+            ["empty-export", day] => {
+                let (list, posted_through, credit) =
+                    (ItemList::Receivables, to_protocol_date(parse_day(day)), Amount::ZERO);
+                let header =
+                    StatementHeader { list, posted_through, set_offs_through: 0, credit, next_payment_run: None };
+                return self.issue_document(
+                    index,
+                    OWN_SIDE,
+                    Statement::build_documents(day, header, Vec::new()).unwrap().remove(0),
+                );
+            }
+            ["kill-after", count] => {
+                self.document_limit = count.parse().ok();
+                return Ok(());
+            }
+            ["import", ref days @ ..] => return self.import_files(files, days),
+            ["posted-through", day] => {
+                return self.post_day(index, Some(parse_day(day)), build_posted_through(parse_day(day), None));
+            }
+            ["cap", invoice, open] => {
+                let day = self.list_views()[index].get_source().1.map(to_protocol_date).unwrap();
+                let (list, open) = (ItemList::Receivables, parse_amount(open));
+                (OWN_SIDE, &*format!("cap {}", day.0), DocumentBody::Cap { list, invoice: invoice.into(), open, day })
+            }
+            ["release-return"] => {
+                let list_returns =
+                    |account: &mut Account| account.list_own_numbers(DocumentKind::Invoice, "return ", 1);
+                let invoice = self.list_views()[index].read(self, list_returns).unwrap().remove(0);
+                (OWN_SIDE, "release", DocumentBody::Exclude { invoice, exclusion: None })
+            }
+            ["pay", number, amount, ref invoices @ ..] => {
+                return self.type_payment(
+                    index,
+                    json!({"number": number, "amount": amount, "invoices": invoices, "decision": decision}),
+                );
+            }
+            [command @ ("confirm" | "duplicate"), number, ref amounts @ ..] => {
+                let decision = decision.or((command == "duplicate").then_some(command));
+                return self.type_payment(
+                    index,
+                    json!({"number": number, "announcement": number, "amount": amounts.first(), "decision": decision}),
+                );
+            }
+            [command @ ("record" | "returned" | "dismiss"), ref amounts @ ..] => {
+                let is_selected = |transfer: &Transfer| {
+                    usize::from(transfer.trustline_id.0[0]) == index + 1
+                        && (command != "returned" || transfer.amount < Amount::ZERO)
+                };
+                let transfer = self.list_transfers().into_iter().find(is_selected).ok_or("no transfer is open")?;
+                let document = match command {
+                    "record" => return self.type_payment(index, json!({"number": "R", "transfer": transfer.id, "amount": amounts.first(), "decision": decision})),
+                    "returned" => transfer.build_return(amounts.first().map(|amount| parse_amount(amount))).unwrap(),
+                    _ => transfer.build_dismissal(),
+                };
+                return self.issue_document(index, OWN_SIDE, document);
+            }
+            ["credit-note", number, amount, ref invoices @ ..] => {
+                let view = self.list_views().remove(index);
+                let request = json!({"trustline_id": view.id, "number": number, "amount": amount, "invoice": invoices.first(), "decision": decision});
+                let request = serde_json::from_value(request).unwrap();
+                let document = view.read(self, |account| account.plan_credit_note(&self.firm, &request)).unwrap();
+                return self.issue_document(index, OWN_SIDE, document.map_err(|error| error.to_string())?);
+            }
+            [command @ ("set-off" | "peer-set-off"), units] => {
+                let creditor = if command == "set-off" { OWN_SIDE } else { OWN_SIDE.get_opposite() };
+                self.append_entry(index, creditor, build_reserve(1, units.parse().unwrap()))
+                    .map_err(|error| error.to_string())?;
+                self.append_entry(index, OWN_SIDE, build_settle(1, true)).unwrap();
+                (OWN_SIDE, "finalize", DocumentBody::Finalize)
+            }
+            [command @ ("invoice" | "bill"), number, amount] => {
+                let issue_date = Some(to_protocol_date(parse_day("2")));
+                let body = DocumentBody::Invoice { amount: parse_amount(amount), issue_date, due_date: None };
+                (if command == "invoice" { OWN_SIDE } else { OWN_SIDE.get_opposite() }, number, body)
+            }
+            [
+                command @ ("announce" | "own-announce" | "dispute" | "derived-hold"),
+                number,
+                amount,
+                ref invoices @ ..,
+            ] => {
+                let (issuer, reason) = match command {
+                    "announce" => (OWN_SIDE.get_opposite(), HoldReason::Payment),
+                    "dispute" => (OWN_SIDE.get_opposite(), HoldReason::Dispute),
+                    "own-announce" => (OWN_SIDE, HoldReason::Payment),
+                    _ => (OWN_SIDE, HoldReason::Unreconciled),
+                };
+                (
+                    issuer,
+                    number,
+                    DocumentBody::Hold { amount: parse_amount(amount), reason, invoices: list_numbers(invoices) },
+                )
+            }
+            _ => panic!("unknown step {step:?}"),
+        };
+        self.issue_document(index, issuer, Document { number: number.replace('_', " "), body })
+    }
+
+    /// Returns `balance/clearable` of each used trustline, signed as a balance, and then the amounts that need a decision.
+    fn describe_state(&self) -> String {
+        let describe_view = |view: AccountView| {
+            let [payable, receivable] =
+                [OWN_SIDE, OWN_SIDE.get_opposite()].map(|side| view.state.get_clearable_amount(side, self.get_time()));
+            format!("{}/{}", view.state.get_debt(OWN_SIDE.get_opposite()).0 / 100, (receivable - payable).0 / 100)
+        };
+        let mut parts = Vec::from_iter(self.list_views().into_iter().map(describe_view));
+        parts.pop_if(|part| part == "0/0");
+        parts.extend(self.list_transfers().iter().map(|transfer| format!("?{}", transfer.amount.0 / 100)));
+        parts.join(" ")
+    }
+}
+
+/// Runs each script after `setup`, and compares the final state. A step that ends with `fails TEXT` must fail with that text.
+#[track_caller]
+fn assert_scenarios(setup: &str, scenarios: &[(&str, &str, &str)]) {
+    let mut failures = Vec::new();
+    for (name, script, expected) in scenarios {
+        let mut mill = Mill::new();
+        for step in setup.split("; ").chain(script.split("; ")).filter(|step| !step.is_empty()) {
+            let (step, error) = step.split_once(" fails ").map_or((step, None), |(step, error)| (step, Some(error)));
+            match (mill.run_step(step), error) {
+                (Ok(()), None) => {}
+                (Err(message), Some(error)) if message.contains(error) => {}
+                (result, _) => failures.push(format!("{name}: step {step:?} returned {result:?}")),
+            }
+        }
+        let state = mill.describe_state();
+        failures.extend((state != *expected).then(|| format!("{name}: expected {expected}, got {state}")));
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}

@@ -1,0 +1,385 @@
+//! The payments and credit notes that the owner or an ERP types. The source of the account decides what they become.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use jiff::civil::Date;
+use serde::{Deserialize, Serialize};
+use sinbrook_formats::calendar::to_protocol_date;
+use sinbrook_formats::import::bank::list_clear_number_keys;
+use sinbrook_formats::numbers::get_number_key;
+use sinbrook_protocol::ledger::{
+    Cause, CreditOrigin, Document, DocumentBody, DocumentKey, DocumentKind, HoldReason, PendingCredit, ReleaseTarget,
+    Source,
+};
+use sinbrook_protocol::{Amount, TrustlineId};
+use sinbrook_reports::ReportError;
+use utoipa::ToSchema;
+
+use super::classification::SHARED_CAUSE;
+use super::numbers::{CREDIT_LABEL, format_number, format_prefix};
+use super::{Account, FirmView, Resolution, Transfer};
+
+/// A credit note of this firm.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreditNoteRequest {
+    /// The trustline with the customer.
+    #[schema(value_type = String)]
+    pub trustline_id: TrustlineId,
+    /// The credit note's number.
+    pub number: String,
+    /// The amount credited, which is positive.
+    #[schema(value_type = String)]
+    pub amount: Amount,
+    /// The number of the invoice that it corrects.
+    pub invoice: Option<String>,
+    /// The date on the credit note.
+    #[schema(value_type = Option<String>, format = Date)]
+    pub issue_date: Option<Date>,
+    /// `record` answers `needs_confirmation`.
+    pub decision: Option<PaymentDecision>,
+}
+
+/// A bank payment that this firm has received.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PaymentRequest {
+    /// The trustline with the payer.
+    #[schema(value_type = String)]
+    pub trustline_id: TrustlineId,
+    /// A reference, such as that of the bank transfer. A payment that records a `transfer` gets the number of that.
+    pub number: String,
+    /// The amount received. The default is that of the transfer or of the announcement.
+    #[schema(value_type = Option<String>)]
+    pub amount: Option<Amount>,
+    /// The numbers of this firm's invoices that it pays first, at most 100. The default is those of the announcement
+    /// or the transfer.
+    #[serde(default)]
+    pub invoices: Vec<String>,
+    /// The number of the payer's announcement, whose hold ends.
+    pub announcement: Option<String>,
+    /// The date on which the bank credited it.
+    #[schema(value_type = Option<String>, format = Date)]
+    pub value_date: Option<Date>,
+    /// The id of the open transfer that it records, in full or in part.
+    pub transfer: Option<String>,
+    /// The answer to `possible_duplicate` or `needs_confirmation`.
+    pub decision: Option<PaymentDecision>,
+}
+
+/// The answer to a question about a typed payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PaymentDecision {
+    /// It is right. With the source `bank` it is booked at once, as for cash that no statement will show.
+    Record,
+    /// An earlier payment records this money. Only the announcement ends.
+    Duplicate,
+}
+
+/// Why a payment, a statement or a decision is not accepted.
+#[derive(Debug, thiserror::Error)]
+pub enum PaymentError {
+    /// The request is wrong.
+    #[error("{0}")]
+    Invalid(String),
+    /// The request may be a mistake. [`PaymentDecision::Record`] says that it is none.
+    #[error("{0}")]
+    NeedsConfirmation(String),
+    /// A payment with that amount and number has followed the announcement without naming it.
+    #[error("payment {1:?} of {0} followed the announcement, and may record its money")]
+    PossibleDuplicate(Amount, String),
+    /// No trustline has had a transfer with that id.
+    #[error("there is no transfer {0:?}")]
+    UnknownTransfer(String),
+    /// The transfer with that id has ended.
+    #[error("transfer {0} is resolved already")]
+    Resolved(String),
+    /// The answer depends on entries that an old disk may lack.
+    #[error("the trustline has not compared its log with the peer's since this node started")]
+    CatchingUp,
+    /// A log cannot be read.
+    #[error(transparent)]
+    Report(#[from] ReportError),
+}
+
+/// The documents of one request.
+#[derive(Clone, Debug)]
+pub struct TypedPlan {
+    /// A document that must directly precede `document`. If it is a question and `document` is refused, dismiss it.
+    pub leading: Option<Document>,
+    /// The document whose result is that of the request.
+    pub document: Document,
+}
+
+impl From<Document> for TypedPlan {
+    fn from(document: Document) -> Self {
+        Self { leading: None, document }
+    }
+}
+
+impl Account<'_> {
+    /// Returns the documents of a payment. `transfer` is the result of looking for `request.transfer`.
+    pub fn plan_payment(
+        &mut self,
+        firm: &FirmView,
+        request: &PaymentRequest,
+        transfer: Option<Result<Transfer, PaymentError>>,
+    ) -> Result<TypedPlan, PaymentError> {
+        let mut request = PaymentRequest { number: request.number.trim().into(), ..request.clone() };
+        if request.decision == Some(PaymentDecision::Duplicate) {
+            return Ok(self.build_acknowledgement(request)?.into());
+        }
+        let transfer = match transfer {
+            Some(Err(PaymentError::Resolved(id))) => {
+                // The ledger tells a repeat from a conflict.
+                request.number = self.find_number(DocumentKind::Payment, &id).ok_or(PaymentError::Resolved(id))?;
+                None
+            }
+            transfer => transfer.transpose()?,
+        };
+        if let Some(transfer) = &transfer {
+            self.fill_from_transfer(&mut request, transfer)?;
+        } else {
+            self.match_reference(&mut request)?;
+        }
+        let (source, is_confirmed) = (self.view.get_source().0, request.decision.is_some());
+        let earlier = self.find_own_document(DocumentKind::Payment, &request.number);
+        let is_pending = earlier.is_none()
+            && match source {
+                Source::Books => true,
+                _ if is_confirmed || transfer.is_some() => false,
+                Source::Bank => true,
+                Source::Typed => self.find_own_document(DocumentKind::PendingCredit, &request.number).is_some(),
+            };
+        let pending = self.find_own_document(DocumentKind::PendingCredit, &request.number).filter(|_| is_pending);
+        if let Some(earlier) = earlier.or(pending) {
+            request.amount = request.amount.or(earlier.get_amount());
+        } else {
+            self.fill_from_announcement(&mut request)?;
+            self.check_direction(is_confirmed, "payment")?;
+            // The number of a row is fixed, and a pending credit changes no balance.
+            if self.has_lost_disk && !(is_confirmed || is_pending || transfer.is_some()) {
+                let message = "this node was restored, and has not heard from the other firm's node since, so it does \
+                               not know whether a later payment has this money";
+                return Err(PaymentError::NeedsConfirmation(message.into()));
+            }
+        }
+        let PaymentRequest { number, amount, invoices, announcement, value_date, .. } = request;
+        let amount =
+            amount.ok_or(PaymentError::Invalid("a payment needs an amount, an announcement or a transfer".into()))?;
+        if is_pending {
+            let day = to_protocol_date(self.get_first_open_day(firm).max(value_date.unwrap_or(Date::MIN)));
+            let credit = PendingCredit { amount, day, invoices, origin: CreditOrigin::TypedPayment, text: None };
+            return Ok(Document { number, body: DocumentBody::PendingCredit(credit) }.into());
+        }
+        let body =
+            DocumentBody::Transfer { amount, invoices, announcement, value_date: value_date.map(to_protocol_date) };
+        let leading = transfer.filter(|transfer| transfer.trustline_id == self.view.id);
+        Ok(TypedPlan {
+            leading: leading.and_then(|transfer| self.build_rest(transfer, amount)),
+            document: Document { number, body },
+        })
+    }
+
+    /// Returns the document of a credit note.
+    pub fn plan_credit_note(&mut self, firm: &FirmView, request: &CreditNoteRequest) -> Result<Document, PaymentError> {
+        let CreditNoteRequest { number, amount, invoice, issue_date, decision, .. } = request.clone();
+        let (number, pending_number) = (number.trim().to_owned(), format!("credit note {}", get_number_key(&number)));
+        let is_booked = self.find_own_document(DocumentKind::CreditNote, &number).is_some();
+        // A statement has absorbed it, also if the source has changed since.
+        let statement = self.state.get_account(self.view.side).statements[self.view.side];
+        let is_reported = self.find_own_document(DocumentKind::PendingCredit, &pending_number).is_some_and(|pending| {
+            let day = statement.map(|header| header.posted_through);
+            matches!(pending.body, DocumentBody::PendingCredit(credit) if Some(credit.day) <= day)
+        });
+        self.check_direction(decision.is_some() || is_booked || is_reported, "credit note")?;
+        if is_booked || (self.view.get_source().0 != Source::Books && !is_reported) {
+            let body = DocumentBody::CreditNote { amount, invoice, issue_date: issue_date.map(to_protocol_date) };
+            return Ok(Document { number, body });
+        }
+        let day = to_protocol_date(issue_date.unwrap_or(self.get_first_open_day(firm)));
+        let (invoices, origin) = (Vec::from_iter(invoice), CreditOrigin::CreditNote);
+        let credit = PendingCredit { amount, day, invoices, origin, text: None };
+        Ok(Document { number: pending_number, body: DocumentBody::PendingCredit(credit) })
+    }
+
+    /// Returns the documents that approve the peer's invoice `number`, and what a statement has added to it.
+    pub fn plan_approval(&mut self, number: &str) -> TypedPlan {
+        let approval = Document { number: number.into(), body: DocumentBody::Release(ReleaseTarget::Invoice) };
+        let item = self.state.find_invoice(self.view.side.get_opposite(), number, self.log);
+        let Some(item) = item.filter(|item| item.list_causes().any(|(cause, _)| cause == Cause::Increase)) else {
+            return approval.into();
+        };
+        let body = DocumentBody::ApproveIncrease { invoice: number.into(), amount: item.remainder };
+        let number = format!("increase of entry {} at {}", item.id.sequence, self.state.head.entry_count);
+        TypedPlan { leading: item.is_unapproved.then_some(approval), document: Document { number, body } }
+    }
+
+    /// Returns today, unless the source has that day already.
+    fn get_first_open_day(&self, firm: &FirmView) -> Date {
+        self.view.get_source().1.and_then(|day| day.tomorrow().ok()).map_or(firm.today, |day| day.max(firm.today))
+    }
+
+    /// Fails if a credit of this firm would raise its own debt to a firm that is only its supplier.
+    fn check_direction(&self, is_confirmed: bool, kind: &str) -> Result<(), PaymentError> {
+        if is_confirmed || self.is_debt_confirmed || self.is_customer() || !self.is_supplier() {
+            return Ok(());
+        }
+        Err(PaymentError::NeedsConfirmation(format!(
+            "this firm has never invoiced {0}, so a {kind} raises its own debt. Announce a payment that this firm \
+             sends. Only {0} records its own credit notes and refunds",
+            self.view.peer_name
+        )))
+    }
+
+    /// Gives `request` the spelling of an earlier payment with its reference, as `TX-77` for `tx 77`.
+    fn match_reference(&mut self, request: &mut PaymentRequest) -> Result<(), PaymentError> {
+        let list_digits = |number: &str| Vec::from_iter(number.bytes().filter(|byte| (b'1'..=b'9').contains(byte)));
+        let (key, digits) = (get_number_key(&request.number), list_digits(&request.number));
+        let saved = self.payment_numbers.get_or_insert_with(|| {
+            let mut numbers = BTreeMap::<_, Vec<_>>::new();
+            for (number, _) in self.log.list_numbers(self.view.side, DocumentKind::Payment, "", usize::MAX) {
+                numbers.entry(list_digits(&number)).or_default().push(number);
+            }
+            numbers
+        });
+        let mut numbers = saved.get(&digits).cloned().unwrap_or_default();
+        let unsaved = self.iter_unsaved().filter(|document| document.get_kind() == DocumentKind::Payment);
+        numbers.extend(unsaved.filter(|other| list_digits(&other.number) == digits).map(|other| other.number.clone()));
+        numbers.retain(|number| get_number_key(number) == key);
+        let Some(number) = numbers.first().filter(|_| !numbers.contains(&request.number)) else { return Ok(()) };
+        let amount = self.find_own_document(DocumentKind::Payment, number).and_then(|earlier| earlier.get_amount());
+        if request.amount.is_none() || request.amount == amount {
+            request.number.clone_from(number);
+        } else if request.decision.is_none() {
+            return Err(PaymentError::NeedsConfirmation(format!(
+                "payment {number:?} has this reference and another amount"
+            )));
+        }
+        Ok(())
+    }
+
+    fn fill_from_transfer(&mut self, request: &mut PaymentRequest, transfer: &Transfer) -> Result<(), PaymentError> {
+        transfer.check_resolution(Resolution::Record)?;
+        let amount = transfer.choose_amount(request.amount)?;
+        if transfer.currency.is_none() && amount > transfer.amount && request.decision.is_none() {
+            let message = format!("amount {amount} exceeds the {} of transfer {}", transfer.amount, transfer.id);
+            return Err(PaymentError::NeedsConfirmation(message));
+        }
+        if request.amount.is_none() && request.decision.is_none() && transfer.message == SHARED_CAUSE {
+            let message = format!("transfer {} is listed for several firms; give this firm's amount", transfer.id);
+            return Err(PaymentError::NeedsConfirmation(message));
+        }
+        (request.number, request.amount) = (transfer.number.clone(), Some(amount));
+        request.value_date.get_or_insert(transfer.value_date);
+        // On another trustline the same numbers are other documents.
+        if transfer.trustline_id == self.view.id {
+            if request.invoices.is_empty() {
+                request.invoices.clone_from(&transfer.invoices);
+                request.invoices.retain(|number| self.find_own_document(DocumentKind::Invoice, number).is_some());
+            }
+            if request.announcement.is_none() && amount >= transfer.credit.amount {
+                request.announcement = self.find_quoted_announcement(&transfer.reference);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the question about what `amount` leaves of `transfer`.
+    fn build_rest(&self, transfer: Transfer, amount: Amount) -> Option<Document> {
+        let rest =
+            Some(transfer.credit.amount - amount).filter(|rest| *rest > Amount::ZERO && transfer.currency.is_none())?;
+        let key = format!("{} {} {}", transfer.number, self.state.head.entry_count, self.view.queued_documents.len());
+        let number = format_number(&format_prefix(CREDIT_LABEL, transfer.value_date, rest), self.view.id, &key);
+        let cause = format!("it is what a payment has left of transfer {}", transfer.id);
+        let text = Some(super::format_text(&cause, transfer.is_from_peer.then_some(&transfer.reference)));
+        let credit = PendingCredit { amount: rest, origin: CreditOrigin::UnclearCredit, text, ..transfer.credit };
+        Some(Document { number, body: DocumentBody::PendingCredit(credit) })
+    }
+
+    fn find_quoted_announcement(&mut self, text: &str) -> Option<String> {
+        let (keys, peer) = (list_clear_number_keys(text), self.view.side.get_opposite());
+        let numbers = self.log.list_numbers(peer, DocumentKind::Hold, "", usize::MAX).into_iter();
+        numbers.map(|(number, _)| number).find(|number| {
+            keys.contains(&get_number_key(number))
+                && self.find_announcement(number).is_ok()
+                && self.state.get_hold_amount(peer, number, self.log) > Amount::ZERO
+        })
+    }
+
+    /// Returns the peer's announcement with `number`, and the sequence number of its entry.
+    fn find_announcement(&mut self, number: &str) -> Result<(Document, u64), PaymentError> {
+        let key =
+            DocumentKey { issuer: self.view.side.get_opposite(), kind: DocumentKind::Hold, number: number.into() };
+        match self.log.find_document(&key) {
+            Some(record) if matches!(record.document.body, DocumentBody::Hold { reason: HoldReason::Payment, .. }) => {
+                Ok((record.document, record.sequence))
+            }
+            _ if !self.view.has_caught_up => Err(PaymentError::CatchingUp),
+            _ => Err(PaymentError::Invalid(format!("the peer has announced no payment {number:?} on this trustline"))),
+        }
+    }
+
+    fn fill_from_announcement(&mut self, request: &mut PaymentRequest) -> Result<(), PaymentError> {
+        let Some(number) = &request.announcement else { return Ok(()) };
+        let (announcement, sequence) = self.find_announcement(number)?;
+        let (total, peer) = (announcement.get_amount().unwrap_or_default(), self.view.side.get_opposite());
+        if request.invoices.is_empty() {
+            request.invoices = announcement.get_named_invoices().to_vec();
+        }
+        let held_amount = self.state.get_hold_amount(peer, number, self.log);
+        let question = match request.amount {
+            // The ledger refuses the payment of an ended announcement, and says why.
+            _ if request.decision.is_some() || held_amount == Amount::ZERO => None,
+            Some(amount) if amount > total + total => {
+                Some(format!("amount {amount} is over twice the announced {total}"))
+            }
+            // The owner has taken the earlier instalments into account.
+            Some(amount) if amount <= held_amount && held_amount < total => None,
+            _ => match self.find_later_payment(&announcement, sequence) {
+                Some(payment) => {
+                    return Err(PaymentError::PossibleDuplicate(
+                        payment.get_amount().unwrap_or_default(),
+                        payment.number,
+                    ));
+                }
+                None => None,
+            },
+        };
+        request.amount.get_or_insert(total);
+        question.map_or(Ok(()), |message| Err(PaymentError::NeedsConfirmation(message)))
+    }
+
+    /// Returns the latest payment after `announcement`, which has `sequence`, that names no announcement and is not only
+    /// for other invoices.
+    fn find_later_payment(&mut self, announcement: &Document, sequence: u64) -> Option<Document> {
+        let announced = announcement.get_named_invoices();
+        let may_record = |payment: &Document| {
+            let named = payment.get_named_invoices();
+            let shares_invoice =
+                named.is_empty() || announced.is_empty() || named.iter().any(|number| announced.contains(number));
+            payment.get_kind() == DocumentKind::Payment && payment.get_announcement().is_none() && shares_invoice
+        };
+        let mut saved = self.log.list_numbers(self.view.side, DocumentKind::Payment, "", usize::MAX);
+        saved.retain(|(_, other)| *other > sequence);
+        saved.sort_by_key(|(_, other)| Reverse(*other));
+        let unsaved = self.iter_unsaved().find(|payment| may_record(payment)).cloned();
+        let mut payments = saved.iter().filter_map(|(number, _)| self.find_own_document(DocumentKind::Payment, number));
+        unsaved.or_else(|| payments.find(may_record))
+    }
+
+    /// Returns the document that ends the announcement of `request`, because a later payment has its money.
+    fn build_acknowledgement(&mut self, request: PaymentRequest) -> Result<Document, PaymentError> {
+        let announcement =
+            request.announcement.ok_or(PaymentError::Invalid("duplicate needs an announcement".into()))?;
+        let (hold, sequence) = self.find_announcement(&announcement)?;
+        if let Some(earlier) = self.find_own_document(DocumentKind::Release, &request.number) {
+            return Ok(earlier);
+        }
+        let payment = self.find_later_payment(&hold, sequence).map(|payment| payment.number);
+        let payment = payment.ok_or(PaymentError::Invalid("no payment since the announcement may record it".into()))?;
+        Ok(Document { number: request.number, body: DocumentBody::Acknowledgement { announcement, payment } })
+    }
+}

@@ -1,0 +1,148 @@
+//! Applies entries with the ledger's own rule, and records what each does to the balance.
+
+use rusqlite::{Connection, Result, params};
+use sinbrook_protocol::ledger::{
+    self, Applied, DocumentKey, DocumentRecord, Entry, Operation, Outcome, Reservation, Side, TrustlineState,
+};
+use sinbrook_protocol::{Amount, LinkId, Time, TrustlineId};
+use sinbrook_sqlite::row_store;
+use sinbrook_sqlite::sql::execute_statement;
+
+use super::item_buffer::ItemBuffer;
+use super::recorder::Recorder;
+use crate::database::{Direction, EntryId, MovementKind};
+use crate::provisional::build_finalization;
+use crate::{DeferredError, ReportError};
+
+/// The number of buffered rows of open items at which they move to their table.
+const MAX_BUFFERED_ROWS: usize = 512;
+
+/// The same for a finished state, which is stored with its buffer.
+const MAX_STORED_ROWS: usize = 8;
+
+/// Finds an indexed document of the trustline.
+pub(crate) type DocumentFinder<'a> = &'a dyn Fn(&DocumentKey) -> Result<Option<DocumentRecord>, ReportError>;
+
+/// One trustline's log, as far as the books cover it.
+pub(crate) struct BookedLog<'a> {
+    connection: &'a Connection,
+    link: LinkId,
+    trustline_id: TrustlineId,
+    own_side: Side,
+    items: ItemBuffer,
+    pub state: TrustlineState,
+    /// The table `cleared`, which all trustlines share, has this many entries of the log already.
+    pub counted_entry_count: u64,
+}
+
+impl<'a> BookedLog<'a> {
+    /// Continues after `state`. The tables are complete only after `finish`.
+    pub fn new(
+        connection: &'a Connection,
+        (link, trustline_id, own_side): (LinkId, TrustlineId, Side),
+        state: TrustlineState,
+    ) -> Self {
+        Self { connection, link, trustline_id, own_side, items: ItemBuffer::default(), state, counted_entry_count: 0 }
+    }
+
+    /// Validates and books the next entry.
+    pub fn book_entry(&mut self, entry: &Entry, find_document: DocumentFinder<'_>) -> Result<Applied, ReportError> {
+        let &mut Self { connection, link, trustline_id, own_side, .. } = self;
+        let (peer_side, sequence) = (own_side.get_opposite(), self.state.head.entry_count + 1);
+        let read_amounts = |state: &TrustlineState| {
+            (state.get_debt(peer_side), [peer_side, own_side].map(|debtor| state.get_provisional_amount(debtor)))
+        };
+        let (old_balance, old_provisional) = read_amounts(&self.state);
+        let settled = match &entry.operation {
+            Operation::Settle(settle) => {
+                self.state.find_reservation(settle.lift_id).map(|open| (*open, settle.outcome))
+            }
+            _ => None,
+        };
+        let mut recorder = Recorder {
+            connection,
+            items: &mut self.items,
+            trustline_id,
+            own_side,
+            id: EntryId::new(link, sequence),
+            entry,
+            find_document,
+            lift: settled.map(|(reservation, _)| reservation),
+            finalized_amount: None,
+            balance_change: Amount::ZERO,
+            cleared: [Amount::ZERO; 3],
+            error: DeferredError::default(),
+        };
+        let result = self.state.apply(entry, &mut recorder);
+        recorder.error.take_result()?;
+        let applied = result?;
+        match settled {
+            Some((reservation, Outcome::Aborted)) => recorder.record_abort(&reservation)?,
+            // A final lift has become an item, which took the reservation.
+            Some(_) => recorder.lift.map_or(Ok(()), |reservation| recorder.record_provisional_lift(&reservation))?,
+            None => {}
+        }
+        let (balance, provisional) = read_amounts(&self.state);
+        recorder.record_limit_excess(balance - old_balance)?;
+        (0..2).for_each(|index| recorder.cleared[index] += provisional[index] - old_provisional[index]);
+        if sequence > self.counted_entry_count {
+            recorder.write_cleared_amounts()?;
+        }
+        self.spill_rows(MAX_BUFFERED_ROWS)?;
+        Ok(applied)
+    }
+
+    /// Writes what is buffered, and returns the state after the log's entries. With `assumed_final_at`, the tables also
+    /// get the set-off that would make the provisional amount final then, so no further entry can be booked.
+    pub fn finish(
+        mut self,
+        assumed_final_at: Option<Time>,
+        find_document: DocumentFinder<'_>,
+    ) -> Result<TrustlineState, ReportError> {
+        self.spill_rows(MAX_STORED_ROWS)?;
+        let state = self.state.clone();
+        if let Some(time) = assumed_final_at {
+            match self.book_entry(&build_finalization(&state, time), find_document) {
+                // Restores have reserved all of it.
+                Ok(_) | Err(ReportError::Rejected(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        self.items.write_items(self.connection)?;
+        Ok(state)
+    }
+
+    fn spill_rows(&mut self, max_row_count: usize) -> Result<()> {
+        if self.state.get_item_changes().get_row_count() >= max_row_count {
+            row_store::write_rows(self.connection, self.link, &self.state.take_item_changes())?;
+        }
+        Ok(())
+    }
+}
+
+impl Recorder<'_> {
+    /// Records the edge with the direction of the debt that a commit would have lowered.
+    fn record_abort(&self, reservation: &Reservation) -> Result<()> {
+        let (ledger::Reserve { lift_id, amount, .. }, booked_at) = (reservation.reserve, self.entry.booked_at);
+        let direction = Direction::from_sides(reservation.get_upstream(), self.own_side);
+        let row = params![self.id.0, booked_at.0, direction, lift_id.to_string(), amount.0];
+        execute_statement(self.connection, "INSERT INTO aborted_edges VALUES (?, ?, ?, ?, ?)", row)
+    }
+
+    fn record_provisional_lift(&mut self, &Reservation { debtor, reserve, .. }: &Reservation) -> Result<()> {
+        let kind = match reserve.direction {
+            ledger::Direction::Cancel => MovementKind::ProvisionalSetOff,
+            ledger::Direction::Restore => MovementKind::Restore,
+        };
+        self.record_movement(kind, debtor.get_opposite(), &reserve.lift_id.to_string(), reserve.amount, None)
+    }
+
+    /// Records by how much the entry's `balance_change` differs from its movements, which only a limit can cause.
+    fn record_limit_excess(&mut self, balance_change: Amount) -> Result<()> {
+        let creditor = self.entry.get_author();
+        match Direction::from_sides(creditor, self.own_side).to_balance(balance_change - self.balance_change) {
+            Amount::ZERO => Ok(()),
+            excess => self.record_movement(MovementKind::OverLimit, creditor, "", excess, None),
+        }
+    }
+}

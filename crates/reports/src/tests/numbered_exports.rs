@@ -1,0 +1,202 @@
+//! Numbered exports, and entries that arrive after their day was exported. Firm 0 sells to firm 1 and buys from firm 2.
+
+use jiff::civil::date;
+use serde_json::json;
+use sinbrook_protocol::{Amount, Date};
+
+use super::awaited::sum_postings;
+use super::completeness::{build_synced_status, get_noon, request_journal};
+use super::exports::NAMES;
+use super::fixture::*;
+use crate::exports::{BookedExports, EarlierSetOffs, ExportRequest, LegacyExports, SetOffExports};
+use crate::{ExportScope, LinkStatus, ReportError};
+
+/// Exports the days from `first_day` to `last_day` of January while the exporter's clock shows noon of `today`, records
+/// that, and returns `date amount number` for each payment.
+fn request_export(
+    network: &Network,
+    exports: &mut SetOffExports,
+    [first_day, last_day, today]: [i8; 3],
+    status: LinkStatus,
+    earlier: Option<EarlierSetOffs>,
+) -> Result<Vec<String>, ReportError> {
+    let ((ledger, snapshot), mut rows) = (network.read_books(0), Vec::new());
+    let statuses = &vec![status; snapshot.trustlines.len()];
+    let scope = &ExportScope { link: None, period: build_period(first_day, last_day), statuses, now: get_noon(today) };
+    let request = ExportRequest { is_recorded: true, is_recovering: false, earlier };
+    let plan = exports.plan_export(&snapshot, &ledger, scope, request)?;
+    plan.write_file(&snapshot, &ledger, &parse_query("layout=xero"), &mut rows)?;
+    exports.0.extend(serde_json::from_value::<Option<_>>(json!(plan.new_record)).unwrap());
+    let describe_row = |row: &str| {
+        let cells: Vec<_> = row.split(',').collect();
+        format!("{} {} {}", &cells[0][8..], cells[1], cells[4])
+    };
+    Ok(String::from_utf8(rows).unwrap().lines().skip(1).map(describe_row).collect())
+}
+
+pub(super) fn export_days(network: &Network, exports: &mut SetOffExports, days: [i8; 3]) -> Vec<String> {
+    request_export(network, exports, days, build_synced_status(0), None).unwrap()
+}
+
+pub(super) fn create_network() -> Network {
+    let mut network = Network::new(&NAMES);
+    network.issue_document(0, 1, "S1", build_invoice(100, 10));
+    network.issue_document(2, 0, "F1", build_invoice(100, 10));
+    network
+}
+
+#[test]
+fn late_entries_are_in_the_next_period_and_no_other() {
+    let (mut network, exports) = (create_network(), &mut SetOffExports::default());
+    // A job requests each journal with its export, and later again if it was refused.
+    let mut journals = [None, None, None];
+    let mut request_journals = |network: &Network, today: i8, lag_days| {
+        for (journal, [first_day, last_day]) in journals.iter_mut().zip([[1, 2], [3, 3], [4, 5]]) {
+            let result = request_journal(network, [first_day, last_day, today], build_synced_status(lag_days));
+            *journal = journal.take().or(result.ok());
+        }
+    };
+    network.append_entry(2, 0, build_reserve(1, 30)).unwrap();
+    network.append_lift(0, 1, 1, 30);
+    request_journals(&network, 3, 2);
+    let first = export_days(&network, exports, [1, 2, 3]);
+    assert_eq!(first, ["01 30.00 S1"]);
+
+    // These entries still have the booking date of the 1st.
+    network.append_entry(2, 0, build_settle(1, true)).unwrap();
+    network.issue_document(1, 0, "B1", build_invoice(25, 10));
+    request_journals(&network, 4, 3);
+    let second = export_days(&network, exports, [3, 3, 4]);
+    assert_eq!(second, ["03 25.00 S1", "03 -25.00 B1", "03 -30.00 F1"]);
+    network.issue_document(1, 0, "B2", build_invoice(5, 10));
+    network.advance_days(4);
+    [(0, 1), (2, 0)].into_iter().for_each(|(creditor, debtor)| network.append_lift(creditor, debtor, 2, 7));
+    request_journals(&network, 6, 0);
+    let third = export_days(&network, exports, [4, 5, 6]);
+    assert_eq!(third, ["04 5.00 S1", "04 -5.00 B2", "05 7.00 S1", "05 -7.00 F1"]);
+
+    let repeats = [[1, 2, 7], [3, 3, 7], [4, 5, 7]].map(|days| export_days(&network, exports, days));
+    assert_eq!(repeats, [first, second, third]);
+    let journals = journals.map(|journal| journal.unwrap().0);
+    let repeat_journal = |days| request_journal(&network, days, build_synced_status(0)).unwrap().0;
+    assert_eq!([[1, 2, 7], [3, 3, 7], [4, 5, 7]].map(repeat_journal), journals);
+    assert_eq!(journals.each_ref().map(|journal| sum_postings(journal, "set-offs")), [Amount::ZERO; 3]);
+    let balances = ["trustlines:Bakery", "trustlines:Farm"].map(|account| sum_postings(&journals.concat(), account));
+    assert_eq!(balances, [network.get_debt(1, 0), network.get_debt(2, 0)]);
+}
+
+#[test]
+fn booked_exports_resolve_to_their_last_set_off() {
+    let (mut network, exports) = (create_network(), &mut SetOffExports::default());
+    // The set-offs are the entries 5, 7 and 9. The second is late, and the third is exported before its day has ended.
+    for (lift, days, next_day_count) in [(1, [1, 1, 2], 0), (2, [2, 2, 3], 2), (3, [3, 3, 3], 0)] {
+        network.append_lift(0, 1, lift, 1);
+        (0..2).for_each(|_| assert_eq!(export_days(&network, exports, days).len(), 1));
+        network.advance_days(next_day_count);
+    }
+    network.append_lift(0, 1, 4, 1);
+    let resolve = |booked| {
+        let booked = exports.resolve_booked(booked).ok()?;
+        Some((booked.get_sequence(network.get_trustline_id(1)), booked.last_export.map(|export| export.number)))
+    };
+    let expected = [(0, None), (5, Some(1)), (7, Some(2)), (9, Some(3))].map(Some);
+    assert_eq!([0, 1, 2, 3].map(|number| resolve(BookedExports::Number(number))), expected);
+    let days = [date(2026, 12, 31), date(2027, 1, 1), date(2027, 1, 2), date(2027, 1, 31)];
+    assert_eq!(days.map(|day| resolve(BookedExports::ThroughDay(day))), expected);
+    assert_eq!([BookedExports::None, BookedExports::Number(4)].map(resolve), [expected[0], None]);
+    assert_eq!(export_days(&network, exports, [3, 3, 4]), ["03 2.00 S1"]);
+    assert_eq!(exports.find_last().map(|export| (export.number, export.to)), Some((4, date(2027, 1, 3))));
+}
+
+#[test]
+fn overlapping_exports_and_repeats_keep_each_entry_in_one_period() {
+    for [first_day, last_day] in [[1, 1], [1, 2], [2, 3], [1, 3]] {
+        let (mut network, exports, mut files) = (create_network(), &mut SetOffExports::default(), Vec::new());
+        // Each lift has the booking date of the 1st, and its own amount.
+        for day in 1..=4 {
+            network.append_lift(0, 1, day as u8, day.into());
+            files.push((day, export_days(&network, exports, [day, day, 9])));
+            export_days(&network, exports, [first_day, last_day, 9]);
+        }
+        let amounts = files.iter().flat_map(|(_, rows)| rows).map(|row| row[3..row.len() - 3].parse::<Amount>());
+        assert_eq!(amounts.sum::<Result<Amount, _>>().unwrap(), Amount(1_000), "{files:?}");
+        files.into_iter().for_each(|(day, rows)| assert_eq!(export_days(&network, exports, [day, day, 9]), rows));
+    }
+}
+
+#[test]
+fn clock_that_was_ahead_does_not_close_the_following_periods() {
+    let (mut network, exports) = (create_network(), &mut SetOffExports::default());
+    export_days(&network, exports, [1, 30, 31]);
+    network.append_lift(0, 1, 1, 30);
+    assert_eq!([2, 31].map(|today| export_days(&network, exports, [1, 1, today])), [["01 30.00 S1"]; 2]);
+}
+
+/// The first day's export is lost with a disk, is of an old disk, or precedes the end of that day.
+#[test]
+fn set_off_that_no_record_explains_stops_the_next_export_until_the_owner_decides() {
+    let stale = LinkStatus { is_stale: true, has_known_entries: true, ..LinkStatus::default() };
+    for first_export in [None, Some((2, stale)), Some((1, build_synced_status(0)))] {
+        let (mut network, mut exports) = (create_network(), SetOffExports::default());
+        if let Some((today, status)) = first_export {
+            request_export(&network, &mut exports, [1, 1, today], status, None).unwrap();
+        }
+        network.append_lift(0, 1, 1, 30);
+        let request_second_day =
+            |exports: &mut _, earlier| request_export(&network, exports, [2, 2, 3], build_synced_status(0), earlier);
+        let error = request_second_day(&mut exports, None).unwrap_err();
+        assert!(error.to_string().starts_with("set-offs with Bakery from 2027-01-01 on"), "{error}");
+        for (earlier, expected) in [(EarlierSetOffs::Include, [0, 1, 0]), (EarlierSetOffs::Skip, [1, 0, 0])] {
+            let exports = &mut exports.clone();
+            assert_eq!(request_second_day(exports, Some(earlier)).unwrap().len(), expected[1]);
+            assert_eq!([1, 2, 3].map(|day| export_days(&network, exports, [day, day, 4]).len()), expected);
+        }
+    }
+}
+
+#[test]
+fn backdated_entries_of_a_new_trustline_are_in_the_next_period() {
+    let exports = &mut SetOffExports::default();
+    export_days(&Network::new(&NAMES[..1]), exports, [1, 2, 3]);
+    let mut network = create_network();
+    network.append_lift(0, 1, 1, 30);
+    let files = [[3, 3, 4], [1, 2, 4], [3, 3, 5]].map(|days| export_days(&network, exports, days));
+    assert_eq!(files, [&["03 30.00 S1"][..], &[], &["03 30.00 S1"]]);
+}
+
+#[test]
+fn export_of_a_node_that_may_lack_trustlines_moves_none_of_their_entries() {
+    let ((ledger, snapshot), mut network) = (Network::new(&NAMES[..1]).read_books(0), create_network());
+    let scope = &ExportScope { link: None, period: build_period(1, 2), statuses: &[], now: get_noon(3) };
+    let request = ExportRequest { is_recorded: true, is_recovering: true, earlier: None };
+    let record = SetOffExports::default().plan_export(&snapshot, &ledger, scope, request).unwrap().new_record;
+    network.append_lift(0, 1, 1, 30);
+    assert_eq!(export_days(&network, &mut SetOffExports(Vec::from_iter(record)), [1, 2, 6]), ["01 30.00 S1"]);
+}
+
+#[test]
+fn period_that_has_not_ended_is_refused_also_without_a_notice() {
+    let mut network = create_network();
+    network.advance_days(1);
+    let queries = ["&to=2027-01-01", "&to=2027-01-02", "&to=2027-01-31", ""];
+    // The day of the network has just begun, so the day before it is not final either.
+    let results = queries.map(|query| super::notices::export_rows(&network, &format!("layout=xero{query}")));
+    assert!(results.iter().all(|result| matches!(result, Err(ReportError::NotFinal(_)))));
+}
+
+#[test]
+fn exports_of_release_0_4_0_become_one_export_without_their_late_entries() {
+    let mut network = create_network();
+    [1, 2].into_iter().for_each(|lift| network.append_lift(0, 1, lift, lift.into()));
+    let (id, (first_time, last_time)) = (network.get_trustline_id(1).to_string(), build_period(1, 1).get_bounds());
+    let [day, time] = [json!(Date(20_819)), json!(last_time)];
+    let closings = json!({"trustlines": {&id: [{"first_date": day, "last_date": day, "entry_count": 5}]}});
+    for times in [json!([[first_time, time]]), time] {
+        let legacy = json!({"export_times": {&id: times}, "export_closings": closings});
+        let legacy: LegacyExports = serde_json::from_value(legacy).unwrap();
+        let exports = &mut legacy.convert_exports(&network.read_books(0).1).unwrap();
+        let booked = exports.resolve_booked(BookedExports::ThroughDay(date(2027, 1, 1))).unwrap();
+        assert_eq!(booked.get_sequence(network.get_trustline_id(1)), 5);
+        assert_eq!(export_days(&network, exports, [2, 2, 3]), ["02 2.00 S1"]);
+    }
+}

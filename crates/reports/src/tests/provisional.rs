@@ -1,0 +1,149 @@
+//! Provisional amounts, and the set-offs that make them final. Firm 0 sells to firm 1.
+
+use std::io::Cursor;
+
+use serde_json::{Value, json};
+use sinbrook_protocol::ledger::{
+    Direction, Document, DocumentBody, HoldReason, Operation, Rejection, Reserve, Setting,
+};
+use sinbrook_protocol::{Amount, Time};
+
+use super::awaited::sum_postings;
+use super::fixture::*;
+use super::numbered_exports::export_days;
+use crate::cleared::{Interval, list_cleared};
+use crate::exports::SetOffExports;
+use crate::feed::list_changes;
+use crate::lists::list_invoices;
+use crate::statement::Format;
+use crate::{Period, verify_statement};
+
+/// Returns a mill that is owed 60 and 40 for S1 and S2, under the rules of ledger version 7.
+pub(super) fn create_network() -> Network {
+    let mut network = Network::new(&["Mill", "Bakery"]);
+    network.ledger_version = 7;
+    network.issue_document(0, 1, "S1", build_invoice(60, 40));
+    network.issue_document(0, 1, "S2", build_invoice(40, 41));
+    network
+}
+
+pub(super) fn build_restore(lift_index: u8, units: i64) -> Operation {
+    let Operation::Reserve(reserve) = build_reserve(lift_index, units) else { unreachable!() };
+    Operation::Reserve(Reserve { direction: Direction::Restore, ..reserve })
+}
+
+/// Cancels 90 and restores 20.
+fn append_lifts(network: &mut Network) {
+    network.append_lift(0, 1, 1, 90);
+    network.append_entry(1, 0, build_restore(2, 20)).unwrap();
+    network.append_entry(0, 1, build_settle(2, true)).unwrap();
+}
+
+pub(super) fn submit_document(network: &mut Network, issuer: usize, body: DocumentBody) -> Result<(), Rejection> {
+    let number = format!("D{}", network.get_state(1).head.entry_count);
+    network.append_entry(issuer, 1 - issuer, Operation::Document(Document { number, body }))
+}
+
+/// Returns `number remainder provisional` for each invoice of the first firm, newest first.
+fn describe_coverage(network: &Network) -> Vec<String> {
+    let snapshot = network.read_books(0).1;
+    let list_page = |cursor| list_invoices(&snapshot, &Default::default(), &Default::default(), cursor, 1);
+    read_all(&["number", "remainder", "provisional"], list_page)
+}
+
+/// Returns the verified counterparty statement of the first firm, and `kind amount balance` for each movement.
+pub(super) fn describe_statement(network: &Network, period: Period) -> (Value, Vec<String>) {
+    let text = network.write_statement(0, COUNTERPARTY, period, Format::Json);
+    verify_statement(Cursor::new(&text)).unwrap();
+    let statement: Value = serde_json::from_str(&text).unwrap();
+    let movements = statement["movements"].as_array().unwrap().iter();
+    let lines = movements.map(|movement| join_fields(movement, &["kind", "amount", "balance"])).collect();
+    (statement, lines)
+}
+
+/// Returns the sums of the set-offs in the notices, the set-off statement, the journal and the feed.
+fn sum_final_set_offs(network: &Network) -> [Amount; 4] {
+    let parse_amount = |value: &Value| value.as_str().unwrap().parse::<Amount>().unwrap();
+    let [notices, set_offs] = [ALL_NOTICES, ALL_SET_OFFS]
+        .map(|scope| parse_amount(&network.read_statement(scope, Period::default())["totals"]["receivables"]));
+    let (ledger, snapshot) = network.read_books(0);
+    let feed = json!(list_changes(&snapshot, &ledger, None, 100).unwrap());
+    let movements = feed["items"].as_array().unwrap().iter().flat_map(|item| item["movements"].as_array().unwrap());
+    let feed_sum =
+        movements.filter(|movement| movement["kind"] != "invoice").map(|item| parse_amount(&item["amount"])).sum();
+    [notices, set_offs, sum_postings(&network.write_journal(Period::default()), "set-offs"), feed_sum]
+}
+
+fn read_cleared_amount(network: &Network) -> Amount {
+    list_cleared(&network.read_books(0).1, "EUR", Interval::Day, Period::default(), None, 1).unwrap().cleared
+}
+
+#[test]
+fn provisional_amount_covers_invoices_and_is_in_no_final_report_until_an_entry_finalizes_it() {
+    type Finalization = fn(&mut Network) -> Result<(), Rejection>;
+    let finalizations: [Finalization; 3] = [
+        |network| network.append_entry(0, 1, Operation::SetOff { through_sequence: 0 }),
+        |network| submit_document(network, 1, DocumentBody::Finalize),
+        |network| submit_document(network, 1, build_hold(30, HoldReason::Payment, &["S2"])),
+    ];
+    for finalize in finalizations {
+        let mut network = create_network();
+        append_lifts(&mut network);
+        assert_eq!(describe_coverage(&network), ["S2 40.00 10.00", "S1 60.00 60.00"]);
+        assert_eq!((sum_final_set_offs(&network), read_cleared_amount(&network)), ([Amount::ZERO; 4], Amount(7_000)));
+
+        network.advance_days(1);
+        finalize(&mut network).unwrap();
+        assert_eq!(describe_coverage(&network), ["S2 30.00 0.00", "S1 0.00 0.00"]);
+        assert_eq!((sum_final_set_offs(&network), read_cleared_amount(&network)), ([Amount(7_000); 4], Amount(7_000)));
+        let rows = export_days(&network, &mut SetOffExports::default(), [1, 2, 3]);
+        assert_eq!(rows, ["02 60.00 S1", "02 10.00 S2"]);
+
+        let [(first_day, first_lines), (second_day, second_lines)] =
+            [1, 2].map(|day| describe_statement(&network, build_period(day, day)));
+        assert_eq!(first_lines[2..], ["provisional_set_off 90.00 10.00", "restore 20.00 30.00"]);
+        assert_eq!(second_lines, ["set_off 70.00 30.00"]);
+        let describe_totals =
+            |day: &Value| join_fields(&day["totals"], &["opening", "set_offs", "closing", "provisional"]);
+        assert_eq!([&first_day, &second_day].map(describe_totals), ["0.00 70.00 30.00 70.00", "30.00 0.00 30.00 0.00"]);
+        assert!(second_day["movements"][0]["reference"].as_str().unwrap().starts_with("SO-"));
+    }
+}
+
+#[test]
+fn lift_without_corrections_is_final_at_once_under_its_id() {
+    let mut network = create_network();
+    submit_document(&mut network, 1, DocumentBody::Amend(vec![Setting::Corrections(false)])).unwrap();
+    network.append_lift(0, 1, 1, 70);
+    let (statement, lines) = describe_statement(&network, Period::default());
+    assert_eq!((&lines[2..], sum_final_set_offs(&network)), (&["set_off 70.00 30.00".into()][..], [Amount(7_000); 4]));
+    let [reference, notice] = ["reference", "notice"].map(|name| statement["movements"][2][name].as_str().unwrap());
+    assert!(!reference.contains('-') && notice.starts_with("SO-"), "{reference} {notice}");
+}
+
+#[test]
+fn provisional_amount_of_a_departed_peer_is_final_and_is_exported_once_if_the_peer_returns() {
+    let (mut network, exports) = (create_network(), &mut SetOffExports::default());
+    append_lifts(&mut network);
+    network.advance_days(1);
+    network.departures.insert(network.get_trustline_id(1), Time(network.now.0));
+    assert_eq!(describe_coverage(&network), ["S2 30.00 0.00", "S1 0.00 0.00"]);
+    assert_eq!(sum_final_set_offs(&network), [7_000, 7_000, 7_000, 0].map(Amount));
+    let (statement, _) = describe_statement(&network, Period::default());
+    assert!(statement["header"]["agreements"][0]["assumed_final_at"].is_string(), "{statement}");
+    let assumed_rows = ["02 60.00 S1", "02 10.00 S2"];
+    let files = [[1, 1, 3], [2, 2, 3], [3, 3, 4]].map(|days| export_days(&network, exports, days));
+    assert_eq!(files, [&[][..], &assumed_rows, &[]]);
+
+    network.departures.clear();
+    assert_eq!(describe_coverage(&network), ["S2 40.00 10.00", "S1 60.00 60.00"]);
+    network.advance_days(2);
+    network.append_lift(0, 1, 3, 5);
+    submit_document(&mut network, 0, DocumentBody::Finalize).unwrap();
+    assert_eq!(
+        export_days(&network, exports, [4, 4, 5]),
+        ["04 60.00 S1", "04 15.00 S2", "04 -60.00 S1", "04 -10.00 S2"]
+    );
+    assert_eq!([[2, 2, 6], [5, 5, 6]].map(|days| export_days(&network, exports, days)), [&assumed_rows[..], &[]]);
+    assert_eq!((sum_final_set_offs(&network), read_cleared_amount(&network)), ([Amount(7_500); 4], Amount(7_500)));
+}

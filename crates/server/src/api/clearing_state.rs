@@ -1,0 +1,158 @@
+//! Why the debt of a trustline has not been set off in a loop, and when that can happen.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
+use sinbrook_protocol::discovery::ClearingState as DiscoveryState;
+use sinbrook_protocol::ledger::{Cause, Side};
+use sinbrook_protocol::node::PeerClearing;
+use sinbrook_protocol::{Amount, LinkId, Node, Time};
+use utoipa::ToSchema;
+
+use super::AppState;
+
+/// Why a trustline has its debt. In the last four states that debt takes part in clearing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "get_message describes each variant")]
+pub enum ClearingState {
+    WrittenOff,
+    KeyBlocked,
+    SetOffDisabled,
+    OtherCurrency,
+    ClearingOff,
+    OutsideHours,
+    PeerOffline,
+    OtherVersion,
+    PeerPaused,
+    HoldQueued,
+    NoDebt,
+    NotDue,
+    NotClearable,
+    Held,
+    WaitingForLink,
+    InProgress,
+    NextBatch,
+    NoCycle,
+}
+
+/// Why a trustline's debt has not been set off in a loop, and when that can happen.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TrustlineClearing {
+    /// The cause.
+    pub state: ClearingState,
+    /// The cause in full sentences.
+    pub message: String,
+    /// The start of the next batch, or when the next invoice matures.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub until: Option<Timestamp>,
+    /// The debt that takes part in clearing now.
+    #[schema(value_type = String)]
+    pub amount: Amount,
+}
+
+impl ClearingState {
+    fn get_message(self) -> &'static str {
+        match self {
+            Self::WrittenOff => "The trustline is written off, so no loop uses it.",
+            Self::KeyBlocked => "The other firm's key is blocked.",
+            Self::SetOffDisabled => "The set-off terms allow no set-off.",
+            Self::OtherCurrency => "The trustline has another currency than this node, so no loop uses it.",
+            Self::ClearingOff => "Clearing is off at this node.",
+            Self::OutsideHours => "This node is outside its clearing hours.",
+            Self::PeerOffline => "The other firm's node is offline or catching up.",
+            Self::OtherVersion => "The two nodes run different versions of loop detection. The older one must upgrade.",
+            Self::PeerPaused => {
+                "The other firm has switched clearing off, is outside its hours, or has paused it on this trustline."
+            }
+            Self::HoldQueued => "No new set-off starts until this firm's queued hold is saved.",
+            Self::NoDebt => "The balance is zero.",
+            Self::NotDue => "Under the set-off terms, the debt is too recent or not due.",
+            Self::NotClearable => "The two firms' files do not show the debt as safe to set off. Its causes say why.",
+            Self::Held => "The debt is disputed, awaits approval, or awaits the confirmation of a payment.",
+            Self::WaitingForLink => "The trustline is briefly out of clearing, for example after a failed search.",
+            Self::InProgress => "The nodes are searching for loops or setting them off.",
+            Self::NextBatch => {
+                "New debt waits for the next batch. While the network trades, small amounts wait longer."
+            }
+            Self::NoCycle => "No loop of debt was found through this trustline. Each batch searches again.",
+        }
+    }
+
+    /// Returns whether no lift can use the trustline, whatever this node's switch and hours are.
+    pub(super) fn is_excluded(self) -> bool {
+        matches!(
+            self,
+            Self::WrittenOff | Self::KeyBlocked | Self::OtherCurrency | Self::OtherVersion | Self::PeerPaused
+        )
+    }
+}
+
+impl TrustlineClearing {
+    pub(super) fn new(app: &AppState, node: &Node, link: LinkId) -> Self {
+        let schedule = *app.clearing.borrow();
+        let is_written_off = app.contacts.get().write_offs.contains_key(&node.get_trustline(link).id);
+        let (state, until) = match find_state(node, link, app.engine.read_time()) {
+            _ if is_written_off => (ClearingState::WrittenOff, None),
+            (state, _) if state >= ClearingState::ClearingOff && schedule.is_enabled && !schedule.is_active() => {
+                (ClearingState::OutsideHours, None)
+            }
+            found => found,
+        };
+        Self {
+            state,
+            message: state.get_message().into(),
+            until: until.and_then(|time| to_timestamp(time).round(jiff::Unit::Second).ok()),
+            amount: if state >= ClearingState::WaitingForLink { sum_liftable_debt(node, link) } else { Amount::ZERO },
+        }
+    }
+}
+
+fn sum_liftable_debt(node: &Node, link: LinkId) -> Amount {
+    Side::ALL.into_iter().map(|debtor| node.get_trustline(link).record.state.get_liftable_amount(debtor)).sum()
+}
+
+/// Returns the state of `link` apart from write-offs and clearing hours, with the wall-clock time at which it can end, if
+/// that is known. `now` is the clock of `node`.
+pub fn find_state(node: &Node, link: LinkId, now: Time) -> (ClearingState, Option<Time>) {
+    let view = node.get_trustline(link);
+    let ledger = &view.record.state;
+    // At a balance of zero, both firms may still have invoices that are held or not due.
+    let rank_debtor = |side| (ledger.get_debt(side), ledger.get_held_amount(side), ledger.get_immature_amount(side));
+    let debtor = std::cmp::max_by_key(view.side, view.side.get_opposite(), |side| rank_debtor(*side));
+    let to_wall_time = |time: Time| read_wall_clock() + (time - now);
+    let state = match node.get_peer_clearing(link) {
+        _ if view.is_blocked => ClearingState::KeyBlocked,
+        _ if !ledger.get_set_off_terms().is_enabled => ClearingState::SetOffDisabled,
+        _ if node.find_other_currency(link).is_some() => ClearingState::OtherCurrency,
+        _ if !node.is_clearing_enabled() => ClearingState::ClearingOff,
+        None => ClearingState::PeerOffline,
+        Some(PeerClearing::OtherVersion) => ClearingState::OtherVersion,
+        Some(PeerClearing::Off) => ClearingState::PeerPaused,
+        _ if node.has_delayed_hold(link) => ClearingState::HoldQueued,
+        _ if node.is_set_off_paused(link) => ClearingState::NotDue,
+        _ if !ledger.reservations.is_empty() => ClearingState::InProgress,
+        _ if rank_debtor(debtor) == Default::default() => ClearingState::NoDebt,
+        _ if ledger.get_debt(debtor).max(Amount(1)) <= ledger.get_held_amount(debtor) => ClearingState::Held,
+        _ if sum_liftable_debt(node, link) == Amount::ZERO => {
+            let causes = ledger.explain_debt(debtor, read_wall_clock()).causes;
+            let is_due_later =
+                |(cause, _): &(Cause, _)| matches!(cause, Cause::Held | Cause::Immature | Cause::AwaitsSetOff);
+            let is_limited = !causes.iter().all(is_due_later) && ledger.get_immature_amount(debtor) == Amount::ZERO;
+            return if is_limited {
+                (ClearingState::NotClearable, None)
+            } else {
+                (ClearingState::NotDue, ledger.get_next_maturity())
+            };
+        }
+        _ => match node.get_discovery().get_clearing_state(now, link) {
+            DiscoveryState::Deferred { batch_time } => {
+                return (ClearingState::NextBatch, Some(to_wall_time(batch_time)));
+            }
+            DiscoveryState::WaitingForLink => ClearingState::WaitingForLink,
+            DiscoveryState::Planning => ClearingState::InProgress,
+            DiscoveryState::NoCycle { batch_time } => return (ClearingState::NoCycle, batch_time.map(to_wall_time)),
+        },
+    };
+    (state, None)
+}

@@ -1,0 +1,192 @@
+//! The routes that take files of invoices.
+
+mod sources;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use futures_util::StreamExt;
+use serde::Deserialize;
+use sinbrook_formats::import::{
+    ColumnLayout, ConfirmedLayouts, FormatOptions, ImportError, MAX_FILE_BYTES, ParsedFile, check_document_count,
+    check_shared_columns, parse_file,
+};
+use sinbrook_reconciliation::import::{ImportOptions, ImportReport};
+use sinbrook_store::contacts::Contacts;
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::batch::FileSizesQuery;
+use super::{ApiError, AppState, Batch, Json, Query};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PreviewQuery {
+    /// Changes nothing, and returns what the request would do.
+    #[serde(default)]
+    pub dry_run: bool,
+}
+
+/// The parameters of earlier releases. Ignoring them would look like a success.
+#[derive(Deserialize, Default)]
+#[serde(default)]
+struct RemovedQuery {
+    settle: bool,
+    release: bool,
+    set_offs_booked: bool,
+}
+
+impl RemovedQuery {
+    fn check_unused(self) -> Result<(), ApiError> {
+        let message = "settle, release and set_offs_booked are removed: import a complete export with posted_through \
+                       and set_offs_through, which overwrites the open amounts";
+        if self.settle || self.release || self.set_offs_booked { Err(ApiError::bad_request(message)) } else { Ok(()) }
+    }
+}
+
+pub(super) fn build_router() -> OpenApiRouter<AppState> {
+    let router = OpenApiRouter::new().routes(routes!(post_import)).routes(routes!(post_imports));
+    router.routes(routes!(get_layouts)).merge(sources::build_router())
+}
+
+/// Import a CSV, UBL, CII, ZUGFeRD or Factur-X file
+///
+/// It posts the new documents, and keeps out of set-offs what the file no longer shows as open. With `complete` and the
+/// source `books`, it overwrites the open amounts on every trustline. A malformed or ambiguous file changes nothing.
+/// Otherwise each document has its own result, and a repeat is harmless.
+#[utoipa::path(post, path = "/v1/imports", tag = "documents", params(PreviewQuery, FormatOptions, ImportOptions),
+    request_body(content = String, content_type = "application/octet-stream"), responses(
+    (status = 200, body = ImportReport),
+    (status = 409, description = "`needs_confirmation`: the preview has `concerns`", body = super::ErrorBody),
+    (status = 422, description = "`invalid`, `unconfirmed_layout`, `unconfirmed_side` or `needs_attestation`", body = super::ErrorBody)))]
+async fn post_import(
+    State(state): State<AppState>,
+    Query(preview): Query<PreviewQuery>,
+    Query(format): Query<FormatOptions>,
+    Query(options): Query<ImportOptions>,
+    Query(removed): Query<RemovedQuery>,
+    body: Body,
+) -> Result<Response, ApiError> {
+    removed.check_unused()?;
+    let file = parse_body(&state, body, format, |bytes, format| Ok(parse_file(bytes, format)?)).await?;
+    let mut reports = state.service.import_files::<ApiError>(vec![file], options, preview.dry_run).await?;
+    // A long report would hold up the thread that serves all requests.
+    Ok(state.service.run_file_task(move || Json(reports.pop()).into_response()).await?)
+}
+
+/// Import several files as one
+///
+/// The body is the files, one after the other. They share the trustlines' limits, and `complete` applies to all of them
+/// together. A name in `columns` applies to the files that have it. The limits of size apply to their sum.
+#[utoipa::path(post, path = "/v1/imports/batch", tag = "documents",
+    params(FileSizesQuery, PreviewQuery, FormatOptions, ImportOptions),
+    request_body(content = String, content_type = "application/octet-stream"), responses(
+    (status = 200, body = Batch<ImportReport>),
+    (status = 409, description = "`needs_confirmation`: the preview has `concerns`", body = super::ErrorBody),
+    (status = 422, description = "`invalid`, `unconfirmed_layout`, `unconfirmed_side` or `needs_attestation`", body = super::ErrorBody)))]
+async fn post_imports(
+    State(state): State<AppState>,
+    Query(file_sizes): Query<FileSizesQuery>,
+    Query(preview): Query<PreviewQuery>,
+    Query(format): Query<FormatOptions>,
+    Query(options): Query<ImportOptions>,
+    Query(removed): Query<RemovedQuery>,
+    body: Body,
+) -> Result<Response, ApiError> {
+    removed.check_unused()?;
+    let files = parse_body(&state, body, format, move |bytes, format| parse_files(bytes, &file_sizes, format)).await?;
+    let items = state.service.import_files::<ApiError>(files, options, preview.dry_run).await?;
+    Ok(state.service.run_file_task(move || Json(Batch { items }).into_response()).await?)
+}
+
+/// Get the confirmed layouts of CSV files
+///
+/// Each key is a header, and its value the `columns` parameter that applies to files with that header. The value of a
+/// key that starts with `side` is the `side` parameter.
+#[utoipa::path(get, path = "/v1/imports/layouts", tag = "documents",
+    responses((status = 200, body = std::collections::BTreeMap<String, String>)))]
+async fn get_layouts(State(state): State<AppState>) -> Json<ConfirmedLayouts> {
+    Json(state.contacts.get().confirmed_layouts.clone())
+}
+
+/// Fails if one of `layouts` needs confirmation, and otherwise remembers the confirmed ones. A preview does neither.
+pub(super) async fn confirm_layouts(
+    state: &AppState,
+    preview: &PreviewQuery,
+    layouts: Vec<&ColumnLayout>,
+) -> Result<(), ApiError> {
+    let mut confirmations = Vec::new();
+    for layout in layouts.into_iter().filter(|_| !preview.dry_run) {
+        layout.check_confirmed()?;
+        confirmations.extend(layout.confirmation.clone());
+    }
+    if confirmations.is_empty() {
+        return Ok(());
+    }
+    let remember_layouts = move |contacts: &mut Contacts| {
+        contacts.confirmed_layouts.extend(confirmations);
+        Ok(())
+    };
+    state.contacts.update(remember_layouts).await
+}
+
+/// Runs `parse` on another thread, with the body, and `format` with the confirmed layouts and the node's currency.
+pub(super) async fn parse_body<T: Send + 'static>(
+    state: &AppState,
+    body: Body,
+    mut format: FormatOptions,
+    parse: impl FnOnce(&[u8], &FormatOptions) -> Result<T, ApiError> + Send + 'static,
+) -> Result<T, ApiError> {
+    let body = read_body(body).await?;
+    format.confirmed_layouts = state.contacts.get().confirmed_layouts.clone();
+    format.default_currency = Some(state.config.currency.clone());
+    format.own_name.clone_from(&state.config.name);
+    state.service.run_file_task(move || parse(&body, &format)).await?
+}
+
+/// Reads `body` into one buffer. The extractor for bytes would keep all frames, and then copy them.
+async fn read_body(body: Body) -> Result<Vec<u8>, ApiError> {
+    let (mut frames, mut bytes) = (body.into_data_stream(), Vec::new());
+    while let Some(frame) = frames.next().await {
+        let data = frame.map_err(ApiError::bad_request)?;
+        if bytes.len() + data.len() > MAX_FILE_BYTES {
+            return Err(ImportError::TooLarge.into());
+        }
+        bytes.extend_from_slice(&data);
+    }
+    Ok(bytes)
+}
+
+fn parse_files(bytes: &[u8], sizes: &FileSizesQuery, format: &FormatOptions) -> Result<Vec<ParsedFile>, ApiError> {
+    let (format, mut document_count) =
+        (&FormatOptions { has_shared_columns: sizes.file_sizes.contains(','), ..format.clone() }, 0);
+    let files = sizes.parse_files(bytes, |bytes| {
+        let file = parse_file(bytes, format)?;
+        document_count += file.count_documents().max(1);
+        check_document_count(document_count).map(|()| file)
+    })?;
+    if format.has_shared_columns {
+        check_shared_columns(format, &Vec::from_iter(files.iter().map(|file| &file.column_layout)))?;
+    }
+    Ok(files)
+}
+
+impl From<ImportError> for ApiError {
+    fn from(error: ImportError) -> Self {
+        match error {
+            ImportError::TooLarge => Self::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", error),
+            ImportError::UnconfirmedLayout(_) => {
+                Self::new(StatusCode::UNPROCESSABLE_ENTITY, "unconfirmed_layout", error)
+            }
+            ImportError::UnconfirmedSide(_) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, "unconfirmed_side", error),
+            ImportError::MissingAttestation(..) => {
+                Self::new(StatusCode::UNPROCESSABLE_ENTITY, "needs_attestation", error)
+            }
+            ImportError::Concerns(..) => Self::new(StatusCode::CONFLICT, "needs_confirmation", error),
+            ImportError::Ledger(_) => Self::internal(error),
+            _ => Self::invalid(error),
+        }
+    }
+}

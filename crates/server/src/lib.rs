@@ -1,0 +1,6 @@
+//! The process of a node, with its HTTP API and web page.
+
+pub mod api;
+pub mod backup_schedule;
+pub mod process;
+mod recovery_events;

@@ -1,0 +1,287 @@
+//! The life of a node process: start, serve, and stop.
+
+use std::fs::File;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use futures_util::FutureExt;
+use futures_util::future::select;
+use rustix::process::{
+    Resource, Rlimit, Signal, getpriority_process, getrlimit, set_parent_process_death_signal, setpriority_process,
+    setrlimit,
+};
+use sinbrook_engine::contact_book::ContactBook;
+use sinbrook_engine::event_loop::{Engine, EngineError, ThreadPriority};
+use sinbrook_engine::invitation::Invitations;
+use sinbrook_engine::peer::{self, Endpoint, Relay};
+use sinbrook_engine::profile::announce_profile;
+use sinbrook_engine::transport::PeerTable;
+use sinbrook_formats::calendar::read_wall_clock;
+use sinbrook_platform::descriptors::{MIN_FILE_LIMIT, get_file_limit};
+use sinbrook_platform::files::{read_text_file, remove_temporary_files};
+use sinbrook_protocol::{Node, Signer};
+use sinbrook_service::recovery::build_recovery_options;
+use sinbrook_sqlite::temporary_files::set_temporary_directory;
+use sinbrook_store::config::{Config, ConfigError, IDENTITY_FILE_NAME, load_identity};
+use sinbrook_store::contacts::Contacts;
+use sinbrook_store::database::{Store, StoreError, check_conversion, is_ledger_owner, lock_directory};
+use sinbrook_store::peer_list::PeerList;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::api::{AppState, serve_api};
+use crate::backup_schedule::follow_backup_schedule;
+use crate::recovery_events::follow_recovery;
+
+/// How long a new process waits for a killed one to release the data directory and the ports.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const BLOCKING_THREAD_IDLE_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// Why a node cannot start, or has stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum RunError {
+    /// The settings or the key cannot be read.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// A port cannot be opened.
+    #[error("cannot listen on {setting} {address}: {cause}")]
+    Bind {
+        /// The key in `config.toml`.
+        setting: &'static str,
+        /// Its value.
+        address: SocketAddr,
+        /// The error.
+        cause: io::Error,
+    },
+    /// The hard limit of open files has this value.
+    #[error(
+        "the limit of open files is {0}, but a node needs {MIN_FILE_LIMIT}, and one more for each trustline; raise \
+         the hard limit (`ulimit -Hn`, `LimitNOFILE`)"
+    )]
+    FileLimit(u64),
+    /// Under this key, the ledger would have other trustline ids and sides.
+    #[error(
+        "ledger.sqlite belongs to another key than identity.key; put the firm's identity.key back, or run `sinbrook \
+         replace-key --lost-key FIRST_KEY`"
+    )]
+    OtherOwner,
+    /// The node would book amounts of one currency on trustlines of this other one.
+    #[error("the trustlines have the currency {0}, which cannot change; set currency in config.toml back to it")]
+    OtherCurrency(String),
+    /// The ledger cannot be opened.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The engine failed.
+    #[error(transparent)]
+    Engine(#[from] EngineError),
+    /// The operating system refused a resource.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// The settings of one run that are not in `config.toml`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RunOptions {
+    /// The process dies with its parent, SIGUSR1 cuts it off from its peers, and SIGUSR2 reconnects it.
+    ///
+    /// Test networks use this to leave no process behind, and to isolate a node without privileges. It is off by
+    /// default because a firm's node must outlive its shell. See `journal/runtime.md`, "Isolation".
+    pub is_supervised: bool,
+}
+
+/// Runs the node in `data_directory` until SIGTERM, SIGINT or SIGHUP, or until it cannot write its ledger.
+pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<(), RunError> {
+    if options.is_supervised {
+        set_parent_process_death_signal(Some(Signal::KILL)).map_err(io::Error::from)?;
+    }
+    // The lock precedes every read that counts, and lasts across restarts.
+    let is_in_use = |error: &StoreError| matches!(error, StoreError::InUse(_));
+    let directory_lock = match data_directory.exists() {
+        true => retry_until_released(|| lock_directory(data_directory), is_in_use)?,
+        false => return Err(ConfigError::NotInitialized(data_directory.into()).into()),
+    };
+    remove_temporary_files(data_directory);
+    set_temporary_directory(data_directory)?;
+    raise_open_file_limit()?;
+    if get_file_limit() < MIN_FILE_LIMIT {
+        return Err(RunError::FileLimit(get_file_limit()));
+    }
+    let nice = getpriority_process(None).map_err(io::Error::from)?;
+    loop {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .thread_keep_alive(BLOCKING_THREAD_IDLE_TIMEOUT)
+            // A blocking thread would inherit the boost of the HTTP thread.
+            .on_thread_start(move || _ = setpriority_process(None, nice))
+            .build()?;
+        let must_restart = runtime.block_on(serve_node(data_directory, directory_lock.try_clone()?, options));
+        runtime.shutdown_background();
+        remove_temporary_files(data_directory);
+        if !must_restart? {
+            return Ok(());
+        }
+    }
+}
+
+/// Raises the limit of open files to the highest value that needs no privilege. Each connection takes one.
+pub fn raise_open_file_limit() -> io::Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}
+
+/// Runs the node until it stops, and returns whether it must start again.
+async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOptions) -> Result<bool, RunError> {
+    let (stop_signal, exit_signal) = (watch_stop_signals()?, watch_stop_signals()?);
+    // With a handler, a write beyond the file size limit fails with an error instead of killing the process.
+    drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
+    let (config, identity) = (Config::load(data_directory)?, load_identity(data_directory)?);
+    if is_ledger_owner(data_directory, identity.get_public_key())? == Some(false) {
+        return Err(RunError::OtherOwner);
+    }
+    check_conversion(data_directory, read_wall_clock())?;
+    let mut store = Store::open_locked(data_directory, directory_lock)?;
+    let (contacts, peer_list) = load_settings(&mut store, &config)?;
+    let schedule = config.get_clearing_schedule(&contacts);
+    schedule.hours.map(|_| sinbrook_store::clearing::get_time_zone_name()).transpose().map_err(io::Error::other)?;
+    let peer_listener = config.listen_address.map(|address| bind_port("listen_address", address)).transpose()?;
+    let api_listener = bind_port("api_address", config.api_address)?;
+
+    let public_key = identity.get_public_key();
+    let peers = Arc::new(PeerTable::new(peer_list, public_key, &config));
+    let ((dial_sender, dial_requests), (event_sender, recovery_events)) =
+        (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+    let key_text = read_text_file(&data_directory.join(IDENTITY_FILE_NAME)).map_err(ConfigError::from)?;
+    let recovery_options = build_recovery_options(&config, key_text);
+    let (engine, handle) = Engine::new(
+        peers.clone(),
+        store,
+        identity.clone(),
+        schedule.is_active(),
+        recovery_options,
+        dial_sender,
+        event_sender,
+    )?;
+    let (result_sender, engine_result) = oneshot::channel();
+    thread::Builder::new().name("engine".into()).spawn(move || result_sender.send(engine.run()))?;
+    let _boost = ThreadPriority::get_current().start_boost();
+
+    let currency = config.currency.clone();
+    handle.update(|node| node.set_currency(currency)).await;
+    if let Some(currency) = handle.look_up(Node::find_replaced_currency).await {
+        return Err(RunError::OtherCurrency(currency));
+    }
+
+    let contacts = ContactBook::new(contacts, handle.clone());
+    handle.apply_restrictions(contacts.clone()).await;
+
+    let invitations =
+        Invitations { own_key: public_key, profile: config.get_profile(), contacts, peers, engine: handle.clone() };
+    let endpoint = Arc::new(Endpoint::new(&identity, handle.clone(), invitations, config.relay.then(Relay::default)));
+    // An empty log may be a lost one, and a restored one may be old. Either can lack the latest profile.
+    let may_lack_entries = |node: &Node| {
+        node.is_restored() || node.iter_links().any(|link| node.get_trustline(link).record.state.head.entry_count == 0)
+    };
+    let must_catch_up = identity.get_signing_key() != public_key || handle.look_up(may_lack_entries).await;
+    tokio::spawn(announce_profile(handle.clone(), config.get_profile(), must_catch_up));
+    tracing::info!(name = config.name, %public_key, api_url = config.get_api_url(), "the node is running");
+    let state = AppState::new(handle.clone(), config, data_directory, identity, endpoint.clone());
+    state.service.convert_transfers().await;
+    if let Some(directory) = &state.config.backup_directory {
+        tokio::spawn(follow_backup_schedule(state.clone(), data_directory.join(directory)));
+    }
+    tokio::spawn(follow_recovery(state.clone(), recovery_events));
+    tokio::spawn(endpoint.clone().resume_invitations());
+    tokio::spawn(endpoint.clone().dial_own_addresses());
+    tokio::spawn(peer::run_dialer(dial_requests, endpoint.clone()));
+    if options.is_supervised {
+        tokio::spawn(watch_isolation_signals(endpoint.clone())?);
+    }
+    if let Some(listener) = peer_listener {
+        tokio::spawn(endpoint.clone().accept_peers(listener));
+    }
+    let stop_or_restart = select(Box::pin(stop_signal), Box::pin(state.restart_signal.clone().notified_owned()));
+    tokio::spawn(async move {
+        // The lifts drain beside the requests, so that the two timeouts do not add up.
+        let (stop_sender, stop_notice) = oneshot::channel();
+        let engine = handle.clone();
+        let drain = tokio::spawn(async move {
+            stop_or_restart.await;
+            stop_sender.send(()).ok();
+            engine.drain_lifts().await;
+        });
+        serve_api(api_listener, state.clone(), stop_notice.map(drop)).await;
+        tracing::debug!("the API has stopped");
+        endpoint.drain_relay().await;
+        drain.await.ok();
+        handle.shut_down().await;
+    });
+    engine_result.await.map_err(|_| io::Error::other("the engine thread panicked"))??;
+    tracing::info!("the node has stopped");
+    Ok(exit_signal.now_or_never().is_none())
+}
+
+/// Reads the settings of `store`, and ends each override of a value that the owner has since edited in `config`.
+fn load_settings(store: &mut Store, config: &Config) -> Result<(Contacts, PeerList), StoreError> {
+    let reader = store.open_reader()?;
+    let mut contacts = Contacts::read(&reader)?;
+    let has_new_switch = contacts.clearing_switch.take_if(|old| old.configured != config.clearing).is_some();
+    if contacts.clearing_hours.take_if(|old| old.configured != config.clearing_hours).is_some() || has_new_switch {
+        contacts.save(store)?;
+    }
+    Ok((contacts, PeerList::read(&reader)?))
+}
+
+fn watch_stop_signals() -> io::Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    // A handler would undo `nohup`.
+    let mut hangup =
+        if is_signal_ignored(Signal::HUP) { signal(SignalKind::terminate())? } else { signal(SignalKind::hangup())? };
+    Ok(async move {
+        tokio::select! {
+            _ = hangup.recv() => {}
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+/// Returns whether this process ignores `signal`, as it does SIGHUP under `nohup`.
+pub fn is_signal_ignored(signal: Signal) -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    mask.is_none_or(|mask| mask >> (signal.as_raw() - 1) & 1 == 1)
+}
+
+fn watch_isolation_signals(endpoint: Arc<Endpoint>) -> io::Result<impl Future<Output = ()>> {
+    let (mut isolate, mut reconnect) = (signal(SignalKind::user_defined1())?, signal(SignalKind::user_defined2())?);
+    Ok(async move {
+        loop {
+            // Two signals that arrive together leave the node connected.
+            tokio::select! {
+                biased;
+                _ = isolate.recv() => endpoint.set_isolated(true),
+                _ = reconnect.recv() => endpoint.set_isolated(false),
+            }
+        }
+    })
+}
+
+fn bind_port(setting: &'static str, address: SocketAddr) -> Result<TcpListener, RunError> {
+    retry_until_released(|| peer::bind_listener(address), |error| error.kind() == io::ErrorKind::AddrInUse)
+        .map_err(|cause| RunError::Bind { setting, address, cause })
+}
+
+fn retry_until_released<T, E>(acquire: impl Fn() -> Result<T, E>, is_busy: impl Fn(&E) -> bool) -> Result<T, E> {
+    let deadline = Instant::now() + RELEASE_TIMEOUT;
+    loop {
+        match acquire() {
+            Err(error) if is_busy(&error) && Instant::now() < deadline => thread::sleep(RELEASE_POLL_INTERVAL),
+            result => return result,
+        }
+    }
+}

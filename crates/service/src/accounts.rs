@@ -1,0 +1,77 @@
+//! What planners know about the firm and its trustlines.
+
+use std::collections::BTreeSet;
+
+use sinbrook_formats::calendar::{read_wall_clock, to_civil_date};
+use sinbrook_protocol::ledger::Source;
+use sinbrook_protocol::{LinkId, Node, TrustlineId};
+use sinbrook_reconciliation::payments::{AccountView, FirmView};
+
+use super::requests::DocumentRequest;
+use super::sources::has_default_source;
+use super::{Service, ServiceError};
+
+impl Service {
+    /// Returns the firm's own settings.
+    pub fn get_firm_view(&self) -> FirmView {
+        let contacts = self.contacts.get();
+        FirmView {
+            source: contacts.source.unwrap_or_default(),
+            bank_from: contacts.bank_from,
+            bank_posted_through: contacts.bank_posted_through,
+            currency: self.config.currency.clone(),
+            today: to_civil_date(read_wall_clock().get_date()),
+        }
+    }
+
+    /// Returns the view of each trustline, in the order of their links. The queued documents are durable by then.
+    pub async fn read_accounts(&self) -> Vec<AccountView> {
+        self.read_selected_accounts(None).await
+    }
+
+    /// Does the same for those of the trustlines `ids` that exist, or for all.
+    pub(super) async fn read_selected_accounts(&self, ids: Option<BTreeSet<TrustlineId>>) -> Vec<AccountView> {
+        let contacts = self.contacts.get();
+        let read_account = move |node: &mut Node, link| {
+            // A report calls these documents queued, also those whose own request still waits.
+            node.store_documents(link);
+            let view = node.get_trustline(link);
+            AccountView {
+                link,
+                id: view.id,
+                side: view.side,
+                peer_name: view.get_peer_name().into(),
+                account_code: contacts.account_codes.get(&view.id).cloned(),
+                has_caught_up: view.has_caught_up,
+                ledger_version: view.record.ledger_version,
+                state: view.record.state.clone(),
+                queued_documents: node.get_pending_documents(link).cloned().collect(),
+            }
+        };
+        let read_all = move |node: &mut Node| {
+            let links: Vec<LinkId> = match ids {
+                Some(ids) => ids.into_iter().filter_map(|id| node.find_link(id)).collect(),
+                None => node.iter_links().collect(),
+            };
+            links.into_iter().map(|link| read_account(node, link)).collect()
+        };
+        self.engine.update(read_all).await
+    }
+
+    /// Gives the firm's source to the trustlines of `requests` that still have the default, so that no typed invoice
+    /// of a new trustline is clearable without it.
+    pub(super) async fn adopt_source(&self, requests: &[(usize, &DocumentRequest)]) {
+        if self.contacts.get().source.unwrap_or_default() == Source::Typed {
+            return;
+        }
+        let (ids, document) = (
+            BTreeSet::from_iter(requests.iter().map(|(_, request)| request.get_trustline_id())),
+            self.get_firm_view().build_source(),
+        );
+        let list_documents = move |node: &Node| {
+            let links = ids.into_iter().filter_map(|id| node.find_link(id));
+            links.filter(|link| has_default_source(node, *link)).map(|link| Ok((link, document.clone()))).collect()
+        };
+        self.submit_documents::<_, ServiceError>(list_documents).await;
+    }
+}

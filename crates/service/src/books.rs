@@ -1,0 +1,164 @@
+//! When the books catch up: before each read, and in the background once their file exists.
+
+use std::path::Path;
+use std::sync::{Arc, Mutex, Once};
+use std::time::Duration;
+
+use serde_json::json;
+use sinbrook_engine::contact_book::ContactBook;
+use sinbrook_engine::event_loop::EngineHandle;
+use sinbrook_protocol::{PublicKey, Time};
+use sinbrook_reports::exports::{LegacyExports, SetOffExports};
+use sinbrook_reports::{Projection, ReportError, Snapshot, Trustline};
+use sinbrook_store::config::ConfigError;
+use sinbrook_store::contacts::Contacts;
+use sinbrook_store::database::Reader;
+
+/// How long commits accumulate before the background task applies them.
+const CATCH_UP_DELAY: Duration = Duration::from_secs(1);
+
+/// The further delay while those commits have no document. Catching up costs several times the CPU time of a lift.
+const LIFT_CATCH_UP_DELAY: Duration = Duration::from_secs(30);
+
+/// With more lifts than this within [`CATCH_UP_DELAY`] the node is in a clearing burst, and the background task waits.
+const BURST_LIFT_COUNT: u64 = 10;
+
+/// The books of a running node.
+pub struct Books {
+    projection: Projection,
+    data_directory: Box<Path>,
+    engine: EngineHandle,
+    contacts: Arc<ContactBook>,
+    /// Held from the snapshot of an export until it is recorded, so that the next export sees that record.
+    pub export_lock: Mutex<()>,
+    background_start: Once,
+}
+
+impl Books {
+    /// Must be called on the runtime.
+    pub fn new(
+        data_directory: &Path,
+        own_key: PublicKey,
+        engine: EngineHandle,
+        contacts: Arc<ContactBook>,
+    ) -> Arc<Self> {
+        let projection = Projection::new(data_directory, own_key);
+        let books = Arc::new(Self {
+            projection,
+            data_directory: data_directory.into(),
+            engine,
+            contacts,
+            export_lock: Mutex::new(()),
+            background_start: Once::new(),
+        });
+        if books.projection.has_file() {
+            books.start_following();
+        }
+        books
+    }
+
+    /// Runs `query` on books that have everything in `ledger`, and again on new books if it finds damage. It blocks.
+    pub fn run_query<T>(
+        self: &Arc<Self>,
+        ledger: &Reader,
+        query: impl Fn(&Snapshot) -> Result<T, ReportError>,
+    ) -> Result<T, ReportError> {
+        self.start_following();
+        let run_once = || {
+            let mut snapshot = self.catch_up(ledger)?;
+            Trustline::set_account_codes(&mut snapshot.trustlines, &self.contacts.get().account_codes);
+            query(&snapshot).inspect_err(|error| self.projection.discard_if_damaged(&snapshot, error))
+        };
+        match run_once() {
+            Err(error) if error.needs_rebuild() => run_once(),
+            result => result,
+        }
+    }
+
+    fn catch_up(&self, ledger: &Reader) -> Result<Snapshot, ReportError> {
+        let contacts = self.contacts.get();
+        let write_offs = contacts.write_offs.iter().map(|(id, write_off)| (*id, write_off.written_off_at));
+        let blocks = contacts.peer_keys.iter().filter_map(|(id, keys)| {
+            let block =
+                keys.block.as_ref().filter(|block| keys.approved_key.is_none_or(|key| key == block.signing_key));
+            Some((*id, block?.blocked_at))
+        });
+        let departures = blocks.chain(write_offs).map(|(id, time)| (id, Time(time.as_microsecond())));
+        self.projection.catch_up(ledger, &departures.collect())
+    }
+
+    /// See [`Projection::sync_commits`].
+    pub fn sync_commits(&self) -> std::io::Result<()> {
+        self.projection.sync_commits()
+    }
+
+    /// Returns the numbered exports of set-offs, unless those of an earlier release must be converted first.
+    pub fn find_exports(&self) -> Option<SetOffExports> {
+        let contacts = self.contacts.get();
+        contacts.export_times.is_empty().then(|| SetOffExports(contacts.set_off_exports.values().cloned().collect()))
+    }
+
+    /// Returns those exports, or the conversion of the earlier ones against the logs of `snapshot`.
+    pub fn read_exports(&self, snapshot: &Snapshot) -> Result<SetOffExports, ReportError> {
+        let contacts = self.contacts.get();
+        if let Some(exports) = self.find_exports() {
+            return Ok(exports);
+        }
+        let fields = json!({"export_times": contacts.export_times, "export_closings": contacts.export_closings});
+        serde_json::from_value::<LegacyExports>(fields)?.convert_exports(snapshot)
+    }
+
+    /// Stores `exports`, which continue those of [`Self::read_exports`].
+    pub async fn save_exports(&self, exports: SetOffExports) -> Result<(), ConfigError> {
+        let replace_exports = move |contacts: &mut Contacts| {
+            contacts.set_off_exports = exports.0.into_iter().map(|export| (export.number, export)).collect();
+            (contacts.export_times, contacts.export_closings) = Default::default();
+            Ok(())
+        };
+        self.contacts.update::<_, ConfigError>(replace_exports).await?;
+        self.engine.store_decisions().await;
+        Ok(())
+    }
+
+    fn start_following(self: &Arc<Self>) {
+        self.background_start.call_once(|| drop(tokio::spawn(self.clone().follow_commits())));
+    }
+
+    /// Keeps any books close to the ledger, so that a read has little to apply.
+    /// It sleeps while nothing is committed.
+    async fn follow_commits(self: Arc<Self>) {
+        let (mut commits, mut document_commits) = (self.engine.watch_commits(), self.engine.watch_document_commits());
+        // The books may be behind from an earlier run.
+        commits.mark_changed();
+        document_commits.mark_changed();
+        while commits.changed().await.is_ok() {
+            tokio::time::timeout(LIFT_CATCH_UP_DELAY, document_commits.changed()).await.ok();
+            self.wait_until_burst_ends().await;
+            commits.mark_unchanged();
+            document_commits.mark_unchanged();
+            let books = self.clone();
+            let catch_up = move || books.catch_up(&Reader::open(&books.data_directory)?).map(drop);
+            if self.projection.has_file()
+                && let Ok(Err(error)) = tokio::task::spawn_blocking(catch_up).await
+            {
+                tracing::warn!("the books cannot catch up: {error}");
+            }
+        }
+    }
+
+    async fn wait_until_burst_ends(&self) {
+        loop {
+            let lift_count = self.count_finished_lifts().await;
+            tokio::time::sleep(CATCH_UP_DELAY).await;
+            if self.count_finished_lifts().await - lift_count <= BURST_LIFT_COUNT {
+                return;
+            }
+        }
+    }
+
+    async fn count_finished_lifts(&self) -> u64 {
+        self.engine
+            .look_up(|node| node.get_statistics().committed_lift_count + node.get_statistics().aborted_lift_count)
+            .await
+    }
+}

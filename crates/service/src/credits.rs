@@ -1,0 +1,156 @@
+//! The typed requests whose documents depend on the log: payments, credit notes and approvals.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
+use sinbrook_protocol::{LinkId, Node, TrustlineId};
+use sinbrook_reconciliation::payments::{Account, AccountView, FirmView, PaymentError, Transfer, TypedPlan};
+use sinbrook_store::database::Reader;
+
+use super::requests::DocumentRequest;
+use super::{PlanGuard, Receipt, RequestEffect, Service, ServiceError};
+
+/// The plan of one request, and the transfer that it records.
+pub(super) struct PlannedRequest {
+    pub plan: TypedPlan,
+    transfer: Option<Transfer>,
+    link: LinkId,
+    trustline_id: TrustlineId,
+}
+
+/// The plans of some requests, by their indexes.
+pub(super) type Plans = BTreeMap<usize, Result<PlannedRequest, ServiceError>>;
+
+impl DocumentRequest {
+    fn needs_plan(&self) -> bool {
+        matches!(self, Self::Payment(_) | Self::CreditNote(_) | Self::Approval(_))
+    }
+
+    fn get_transfer_id(&self) -> Option<&str> {
+        if let Self::Payment(payment) = self { payment.transfer.as_deref() } else { None }
+    }
+}
+
+impl Service {
+    /// Returns the plan of each of the indexed `requests` that needs one. The guard is that of a decision about a transfer.
+    pub(super) async fn plan_requests(
+        &self,
+        requests: Vec<(usize, &DocumentRequest)>,
+        raises_limit: bool,
+    ) -> Result<(Plans, Option<PlanGuard>), ServiceError> {
+        let planned = requests.iter().map(|(_, request)| *request).filter(|request| request.needs_plan());
+        let ids = BTreeSet::from_iter(planned.map(DocumentRequest::get_trustline_id));
+        if ids.is_empty() {
+            return Ok((Plans::new(), None));
+        }
+        let related = requests.into_iter().filter(|(_, request)| ids.contains(&request.get_trustline_id()));
+        let mut requests = Vec::from_iter(related.map(|(index, request)| (index, request.clone())));
+        // A named transfer may be that of any trustline.
+        let names_transfer = requests.iter().any(|(_, request)| request.get_transfer_id().is_some());
+        let guard = if names_transfer { Some(self.start_plan().await) } else { None };
+        let match_spellings = move |node: &Node| {
+            requests.iter_mut().for_each(|(_, request)| request.match_spellings(node));
+            let links = requests.iter().filter_map(|(_, request)| node.find_link(request.get_trustline_id()));
+            let lost_links = BTreeSet::from_iter(links.filter(|link| node.has_lost_disk(*link)));
+            (requests, lost_links)
+        };
+        let (requests, lost_links) = self.engine.look_up(match_spellings).await;
+        let (mut views, firm) =
+            (self.read_selected_accounts((!names_transfer).then_some(ids)).await, self.get_firm_view());
+        views.iter_mut().for_each(|view| drop(view.adopt_source(&firm)));
+        let plans = self
+            .read_ledger(move |ledger| plan_all(&firm, &views, ledger, requests, raises_limit, &lost_links))
+            .await?;
+        Ok((plans, guard))
+    }
+
+    /// Issues what follows from the `receipts` of all documents of `plans`, and returns one receipt for each request.
+    pub(super) async fn finish_plans<E>(
+        &self,
+        plans: Plans,
+        mut receipts: Vec<Result<Receipt, E>>,
+    ) -> Result<Vec<Result<Receipt, E>>, ServiceError> {
+        let (mut dismissals, mut recorded_transfers) = (Vec::new(), Vec::new());
+        for (index, planned) in plans {
+            let Ok(PlannedRequest { plan, transfer, link, trustline_id }) = planned else { continue };
+            let rest = plan.leading.inspect(|_| drop(receipts.remove(index)));
+            let rest = rest.filter(|document| document.get_kind() == DocumentKind::PendingCredit);
+            let Ok(receipt) = &mut receipts[index] else {
+                let build_dismissal = |rest| Ok((link, Document { body: DocumentBody::Dismissal, ..rest }));
+                dismissals.extend(rest.map(build_dismissal));
+                continue;
+            };
+            let note = match (rest.and_then(|rest| rest.get_amount()), &transfer) {
+                (Some(amount), _) => Some(format!("The other {amount} stay open in `sinbrook transfers`.")),
+                (_, Some(transfer)) => Some(format!("It records transfer {}.", transfer.id)),
+                _ if plan.document.get_kind() != DocumentKind::PendingCredit => None,
+                _ => Some("It is pending: it leaves set-offs now, and the balance once the source has it.".into()),
+            };
+            if let Some(note) = note.filter(|_| receipt.effect == RequestEffect::New) {
+                *receipt.message.get_or_insert("Saved.".into()) += &format!(" {note}");
+            }
+            recorded_transfers.extend(transfer.map(|transfer| (transfer.trustline_id != trustline_id, transfer)));
+        }
+        if !dismissals.is_empty() {
+            self.submit_documents::<_, ServiceError>(|_| dismissals).await;
+        }
+        self.finish_transfers(recorded_transfers).await?;
+        Ok(receipts)
+    }
+}
+
+fn plan_all(
+    firm: &FirmView,
+    views: &[AccountView],
+    ledger: &Reader,
+    requests: Vec<(usize, DocumentRequest)>,
+    raises_limit: bool,
+    lost_links: &BTreeSet<LinkId>,
+) -> Result<Plans, ServiceError> {
+    let (mut by_trustline, mut decided_ids, mut plans) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new(), Plans::new());
+    for (index, request) in requests {
+        let transfer = request.get_transfer_id().map(|id| match decided_ids.insert(id.to_owned()) {
+            true => Transfer::find(views, ledger, id).map(|(_, transfer)| transfer),
+            false => Err(PaymentError::Resolved(id.into())),
+        });
+        by_trustline.entry(request.get_trustline_id()).or_default().push((index, request, transfer));
+    }
+    for view in views {
+        let Some(requests) = by_trustline.remove(&view.id) else { continue };
+        let plan_trustline = |account: &mut Account| {
+            (account.is_debt_confirmed, account.has_lost_disk) = (raises_limit, lost_links.contains(&view.link));
+            for (index, request, transfer) in requests {
+                let recorded = transfer.as_ref().and_then(|transfer| transfer.as_ref().ok()).cloned();
+                let Some(result) = plan_request(firm, account, request, transfer) else { continue };
+                plans.insert(
+                    index,
+                    result
+                        .map(|plan| PlannedRequest { plan, transfer: recorded, link: view.link, trustline_id: view.id })
+                        .map_err(Into::into),
+                );
+            }
+        };
+        view.read(ledger, plan_trustline).map_err(ServiceError::internal)?;
+    }
+    Ok(plans)
+}
+
+fn plan_request(
+    firm: &FirmView,
+    account: &mut Account,
+    request: DocumentRequest,
+    transfer: Option<Result<Transfer, PaymentError>>,
+) -> Option<Result<TypedPlan, PaymentError>> {
+    let result = match request {
+        DocumentRequest::Payment(payment) => account.plan_payment(firm, &payment, transfer),
+        DocumentRequest::CreditNote(note) => account.plan_credit_note(firm, &note).map(Into::into),
+        DocumentRequest::Approval(approval) => Ok(account.plan_approval(&approval.number)),
+        DocumentRequest::Invoice(invoice) => {
+            account.add_document(Document::from(invoice));
+            return None;
+        }
+        _ => return None,
+    };
+    result.iter().for_each(|plan| account.add_document(plan.document.clone()));
+    Some(result)
+}

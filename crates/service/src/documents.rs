@@ -1,0 +1,158 @@
+//! From typed requests to the documents of the ledger.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sinbrook_formats::calendar::to_protocol_date;
+use sinbrook_protocol::ledger::{
+    Document, DocumentBody, HoldReason, MAX_NAMED_INVOICES, ReleaseTarget, Submission, SubmitOptions,
+};
+use sinbrook_protocol::{Amount, Node, TrustlineId};
+use sinbrook_reconciliation::payments::TypedPlan;
+use sinbrook_reports::Direction;
+
+use super::requests::{DocumentRequest, HoldRequest, InvoiceRequest};
+use super::{ErrorCode, Receipt, SaveState, Service, ServiceError};
+
+impl DocumentRequest {
+    pub(super) fn get_trustline_id(&self) -> TrustlineId {
+        match self {
+            Self::Invoice(invoice) => invoice.trustline_id,
+            Self::CreditNote(note) => note.trustline_id,
+            Self::Payment(payment) => payment.trustline_id,
+            Self::Announcement(hold) | Self::Dispute(hold) => hold.trustline_id,
+            Self::Release(release) | Self::Approval(release) => release.trustline_id,
+        }
+    }
+
+    /// Gives each named invoice the spelling that it has on its trustline.
+    pub(super) fn match_spellings(&mut self, node: &Node) {
+        let Some(link) = node.find_link(self.get_trustline_id()) else { return };
+        let (payable, receivable) = (Some(Direction::Payable), Some(Direction::Receivable));
+        let (direction, numbers): (_, &mut [String]) = match self {
+            Self::CreditNote(note) => (receivable, note.invoice.as_mut_slice()),
+            Self::Payment(payment) => (receivable, &mut payment.invoices),
+            Self::Announcement(hold) => (payable, &mut hold.invoices),
+            Self::Dispute(hold) => (hold.direction, &mut hold.invoices),
+            Self::Approval(approval) => (payable, std::slice::from_mut(&mut approval.number)),
+            Self::Invoice(_) | Self::Release(_) => return,
+        };
+        let side = node.get_trustline(link).side;
+        let creditor =
+            direction.map(|direction| if Some(direction) == receivable { side } else { side.get_opposite() });
+        numbers.iter_mut().take(MAX_NAMED_INVOICES).for_each(|number| node.match_spelling(link, creditor, number));
+    }
+
+    /// Returns the document of a request that needs no plan.
+    fn into_submission(mut self, node: &Node) -> Result<Submission, ServiceError> {
+        self.match_spellings(node);
+        match self {
+            Self::Invoice(invoice) => Ok(Document::from(invoice).into()),
+            Self::Announcement(hold) => build_hold(hold, HoldReason::Payment),
+            Self::Dispute(hold) => build_hold(hold, HoldReason::Dispute),
+            Self::Release(release) => {
+                Ok(Document { number: release.number, body: DocumentBody::Release(ReleaseTarget::Hold) }.into())
+            }
+            Self::CreditNote(_) | Self::Payment(_) | Self::Approval(_) => {
+                Err(ServiceError::new(ErrorCode::CatchingUp, "the trustline has only just appeared; try again"))
+            }
+        }
+    }
+}
+
+impl From<InvoiceRequest> for Document {
+    fn from(InvoiceRequest { number, amount, issue_date, due_date, .. }: InvoiceRequest) -> Self {
+        let [issue_date, due_date] = [issue_date, due_date].map(|date| date.map(to_protocol_date));
+        Self { number: number.trim().into(), body: DocumentBody::Invoice { amount, issue_date, due_date } }
+    }
+}
+
+/// Returns a dispute or an announcement, according to `reason`. The core fills in its defaults.
+fn build_hold(hold: HoldRequest, reason: HoldReason) -> Result<Submission, ServiceError> {
+    let options = SubmitOptions {
+        has_default_amount: hold.amount.is_none(),
+        has_default_direction: hold.direction.is_none() && reason == HoldReason::Dispute,
+        ..SubmitOptions::default()
+    };
+    let reason = match (reason, hold.direction) {
+        (HoldReason::Payment, Some(Direction::Receivable)) => {
+            return Err(ServiceError::invalid("the direction of an announcement is payable"));
+        }
+        (_, Some(Direction::Receivable)) => HoldReason::Receivable,
+        _ => reason,
+    };
+    let body = DocumentBody::Hold { amount: hold.amount.unwrap_or(Amount::MAX), reason, invoices: hold.invoices };
+    Ok(Submission { document: Document { number: hold.number, body }, options })
+}
+
+impl Service {
+    /// Issues `requests` in order on each trustline, and returns one result for each. An `Err` item is passed through.
+    ///
+    /// With `raises_limit`, a document that would make this firm owe more than its `accepted_limit` raises that limit.
+    pub async fn issue_documents<E: From<ServiceError> + Send + 'static>(
+        &self,
+        requests: Vec<Result<DocumentRequest, E>>,
+        raises_limit: bool,
+    ) -> Result<Vec<Result<Receipt, E>>, ServiceError> {
+        let is_credit = |request: &&_| matches!(request, DocumentRequest::CreditNote(_) | DocumentRequest::Payment(_));
+        let credits = requests.iter().flatten().filter(|request| raises_limit && is_credit(request));
+        let credited_ids: BTreeSet<_> = credits.map(DocumentRequest::get_trustline_id).collect();
+        let old_limits = self.read_accepted_limits(credited_ids.clone()).await;
+        let receipts = self.submit_requests(requests, raises_limit).await?;
+        if !credited_ids.is_empty() {
+            // An earlier invitation must not lower a limit that is raised, or that a queued document may raise.
+            let is_queued = receipts.iter().flatten().any(|receipt| receipt.state == SaveState::Queued);
+            let mut limits = self.read_accepted_limits(credited_ids).await;
+            limits.retain(|id, limit| is_queued || old_limits.get(id) != Some(limit));
+            self.endpoint.invitations.supersede_invitations(limits.into_keys().collect()).await?;
+        }
+        Ok(receipts)
+    }
+
+    async fn submit_requests<E: From<ServiceError> + Send + 'static>(
+        &self,
+        requests: Vec<Result<DocumentRequest, E>>,
+        raises_limit: bool,
+    ) -> Result<Vec<Result<Receipt, E>>, ServiceError> {
+        let valid =
+            Vec::from_iter(requests.iter().enumerate().filter_map(|(index, item)| Some((index, item.as_ref().ok()?))));
+        self.adopt_source(&valid).await;
+        let (plans, guard) = self.plan_requests(valid, raises_limit).await?;
+        let (mut documents, links) = (BTreeMap::new(), self.links);
+        for (index, planned) in &plans {
+            documents.insert(*index, planned.as_ref().map(|planned| planned.plan.clone()).map_err(Clone::clone));
+        }
+        let build_all = move |node: &Node| {
+            drop(guard);
+            let mut items = Vec::new();
+            for (index, request) in requests.into_iter().enumerate() {
+                let item = request.and_then(|request| {
+                    let link = links.find_body_link(node, request.get_trustline_id())?;
+                    let Submission { document, options } = match documents.remove(&index).transpose()? {
+                        Some(TypedPlan { leading, document }) => {
+                            items.extend(leading.map(|document| Ok((link, document.into()))));
+                            document.into()
+                        }
+                        None => request.into_submission(node)?,
+                    };
+                    Ok((link, Submission { document, options: SubmitOptions { raises_limit, ..options } }))
+                });
+                items.push(item);
+            }
+            items
+        };
+        let receipts = self.submit_documents(build_all).await;
+        if plans.is_empty() { Ok(receipts) } else { self.finish_plans(plans, receipts).await }
+    }
+
+    /// Returns this firm's `accepted_limit` on each of the trustlines `ids` that exists.
+    async fn read_accepted_limits(&self, ids: BTreeSet<TrustlineId>) -> BTreeMap<TrustlineId, Amount> {
+        if ids.is_empty() {
+            return BTreeMap::new();
+        }
+        let read_limits = |node: &Node| {
+            let views = ids.into_iter().filter_map(|id| Some(node.get_trustline(node.find_link(id)?)));
+            views.map(|view| (view.id, view.record.state.parties[view.side].terms.accepted_limit)).collect()
+        };
+        self.engine.look_up(read_limits).await
+    }
+}

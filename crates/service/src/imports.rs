@@ -1,0 +1,114 @@
+//! Imports files of invoices and complete exports.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use sinbrook_formats::calendar::read_wall_clock;
+use sinbrook_formats::import::{ImportError, ParsedFile, RowError};
+use sinbrook_protocol::node::DocumentState;
+use sinbrook_reconciliation::import::{DocumentResult, ImportContext, ImportOptions, ImportReport, plan_import};
+use sinbrook_reports::exports::BookedExports;
+use sinbrook_store::contacts::Contacts;
+use sinbrook_store::database::Reader;
+use tokio::runtime::{Builder, Runtime};
+
+use super::{Service, ServiceError};
+
+/// Has the one thread that parses and plans all files. An allocator keeps freed memory for the thread that has used it, so
+/// on a pool each thread would end up with the memory of the largest import.
+static FILE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_current_thread();
+    builder.max_blocking_threads(1).thread_keep_alive(Duration::MAX).thread_name("files");
+    builder.build().expect("a runtime without drivers needs no resource")
+});
+
+impl Service {
+    /// Runs `task`, whose memory grows with the size of a file, after all earlier such tasks.
+    pub async fn run_file_task<T: Send + 'static>(
+        &self,
+        task: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, ServiceError> {
+        // A thread that this one starts would inherit its priority.
+        self.run_blocking(|| FILE_RUNTIME.spawn_blocking(task)).await?.await.map_err(ServiceError::internal)
+    }
+
+    /// Imports `files` as one, or with `is_preview` only says what that would do. Returns the report of each.
+    ///
+    /// The documents are submitted to the end even if the caller stops waiting.
+    pub async fn import_files<E: From<ServiceError> + From<ImportError> + Send + 'static>(
+        self: &Arc<Self>,
+        files: Vec<ParsedFile>,
+        options: ImportOptions,
+        is_preview: bool,
+    ) -> Result<Vec<ImportReport>, E> {
+        let guard = self.start_plan().await;
+        let context = self.read_import_context::<E>(&options).await?;
+        let (old_source, has_answer) = (context.firm.source, options.collected_customers.is_some());
+        let data_directory = self.data_directory.clone();
+        let build_plan = move || -> Result<_, E> {
+            let ledger = Reader::open(&data_directory).map_err(ServiceError::from)?;
+            let mut plan = plan_import(&context, &ledger, files, &options)?;
+            if !is_preview {
+                plan.check_confirmed(&options)?;
+            }
+            let confirmations = plan.list_confirmations();
+            plan.build_reports();
+            Ok((plan, confirmations))
+        };
+        self.engine.flush().await;
+        let (mut plan, confirmations) = self.run_file_task(build_plan).await??;
+        if is_preview {
+            return Ok(self.run_file_task(move || plan.into_reports(&[])).await?);
+        }
+        let (service, source) = (self.clone(), plan.summary.source);
+        let post_plan = async move {
+            let remember_answers = move |contacts: &mut Contacts| {
+                contacts.confirmed_layouts.extend(confirmations);
+                contacts.has_collection_answer |= has_answer;
+                contacts.source = contacts.source.or((source != old_source).then_some(source));
+                Ok::<_, ServiceError>(())
+            };
+            service.contacts.update(remember_answers).await?;
+            let results = service.submit_plan(guard, std::mem::take(&mut plan.documents)).await?;
+            if source != old_source {
+                service.follow_source();
+            }
+            let results = results.into_iter().map(convert_result);
+            service.run_file_task(move || plan.into_reports(&Vec::from_iter(results))).await
+        };
+        Ok(tokio::spawn(post_plan).await.map_err(ServiceError::internal)??)
+    }
+
+    async fn read_import_context<E: From<ServiceError> + From<ImportError>>(
+        self: &Arc<Self>,
+        options: &ImportOptions,
+    ) -> Result<ImportContext, E> {
+        let has_chosen_source = self.get_source().await?.is_chosen;
+        let accounts = self.read_accounts().await;
+        let (mut booked_export, mut booked_sequences) = Default::default();
+        let attested_exports = options.parse_booked_exports()?;
+        if options.complete || attested_exports.is_some() {
+            let exports = self.read_set_off_exports().await?;
+            let proposal =
+                exports.find_last().map_or(BookedExports::None, |export| BookedExports::Number(export.number));
+            let booked = exports.resolve_booked(attested_exports.unwrap_or(proposal)).map_err(ServiceError::invalid)?;
+            booked_sequences = accounts.iter().map(|account| (account.id, booked.get_sequence(account.id))).collect();
+            booked_export = booked.last_export;
+        }
+        let contacts = self.contacts.get();
+        Ok(ImportContext {
+            firm: self.get_firm_view(),
+            accounts,
+            names: [&self.config.name].into_iter().chain(&self.config.registration_number).cloned().collect(),
+            now: read_wall_clock(),
+            has_chosen_source,
+            has_collection_answer: contacts.has_collection_answer,
+            booked_export,
+            booked_sequences,
+        })
+    }
+}
+
+fn convert_result(result: Result<DocumentState, ServiceError>) -> DocumentResult {
+    result.map_err(|error| RowError::new(error.code.get_name(), error.message))
+}

@@ -1,0 +1,247 @@
+//! The source of the firm's receivables, and the invoices that its owner keeps out of set-offs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jiff::civil::Date;
+use serde::{Deserialize, Serialize};
+use sinbrook_formats::calendar::{read_wall_clock, to_civil_date};
+use sinbrook_protocol::ledger::{
+    CreditOrigin, Document, DocumentBody, DocumentKind, Exclusion, MAX_NAMED_INVOICES, Source,
+};
+use sinbrook_protocol::node::TrustlineView;
+use sinbrook_protocol::{LinkId, Node, TrustlineId};
+use sinbrook_reconciliation::payments::Transfer;
+use sinbrook_store::contacts::Contacts;
+use utoipa::ToSchema;
+
+use super::transfers::{TransferFilter, TransferState};
+use super::{Receipt, Service, ServiceError};
+
+/// The least time between two searches for trustlines that lack the firm's source.
+const SOURCE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A choice of the source.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SourceRequest {
+    /// The only route by which customers' debts fall: `books` (complete exports), `bank` (bank statements) or `typed`.
+    #[schema(value_type = String)]
+    pub source: Source,
+    /// For `bank`, the first day whose rows are booked. The balances must have all earlier payments. The default is the
+    /// day after the last attested one.
+    #[schema(value_type = Option<String>, format = Date)]
+    pub from: Option<Date>,
+}
+
+/// The source of this firm's receivables.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SourceStatus {
+    /// `books`, `bank` or `typed`.
+    #[schema(value_type = String)]
+    pub source: Source,
+    /// False while it is only the default. An attested complete export then chooses `books`.
+    pub is_chosen: bool,
+    /// With `bank`, the first day whose rows are booked.
+    #[schema(value_type = Option<String>, format = Date)]
+    pub from: Option<Date>,
+    /// The latest day up to which a trustline is attested.
+    #[schema(value_type = Option<String>, format = Date)]
+    pub posted_through: Option<Date>,
+    /// The trustlines whose peer runs an older release. They get the source when it upgrades.
+    pub old_peer_count: usize,
+}
+
+/// Takes invoices of this firm out of set-offs, or returns them.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExclusionRequest {
+    /// Their trustline.
+    #[schema(value_type = String)]
+    pub trustline_id: TrustlineId,
+    /// Up to 100 numbers.
+    pub invoices: Vec<String>,
+    /// False releases them, whatever has excluded them.
+    pub excluded: bool,
+}
+
+impl Service {
+    /// Returns the firm's source. It takes that from the logs if the owner's choice is lost with the disk.
+    pub async fn get_source(self: &Arc<Self>) -> Result<SourceStatus, ServiceError> {
+        let read_accounts = |node: &Node| -> Vec<_> {
+            let read_account = |view: TrustlineView| {
+                let account = view.record.state.get_account(view.side);
+                (account.source, account.posted_through.map(to_civil_date), view.record.ledger_version)
+            };
+            node.iter_links().map(|link| read_account(node.get_trustline(link))).collect()
+        };
+        let accounts = self.engine.look_up(read_accounts).await;
+        let latest = accounts.iter().filter(|(source, ..)| *source != Source::Typed).max_by_key(|(_, day, _)| *day);
+        if let Some(&(source, day, _)) = latest.filter(|_| self.contacts.get().source.is_none()) {
+            let store_source = move |contacts: &mut Contacts| {
+                (contacts.source, contacts.bank_posted_through) =
+                    (Some(source), day.filter(|_| source == Source::Bank));
+                Ok::<_, ServiceError>(())
+            };
+            self.contacts.update(store_source).await?;
+            self.follow_source();
+        }
+        let firm = self.get_firm_view();
+        Ok(SourceStatus {
+            source: firm.source,
+            is_chosen: self.contacts.get().source.is_some(),
+            from: firm.bank_from.filter(|_| firm.source == Source::Bank),
+            posted_through: accounts.iter().filter_map(|(_, day, _)| *day).max(),
+            old_peer_count: accounts.iter().filter(|(.., ledger_version)| *ledger_version < 7).count(),
+        })
+    }
+
+    /// Changes the source of the firm and of each trustline. A repeat completes a change that was interrupted.
+    pub async fn set_source(self: &Arc<Self>, request: SourceRequest) -> Result<SourceStatus, ServiceError> {
+        let guard = self.start_plan().await;
+        let (status, source) = (self.get_source().await?, request.source);
+        let bank_from =
+            choose_first_bank_day(&status, &request, self.get_firm_view().today).map_err(ServiceError::invalid)?;
+        if status.source == Source::Books && source != Source::Books {
+            self.check_pending_credit_notes().await?;
+        }
+        if let Some(day) = bank_from.and_then(|day| day.yesterday().ok()).filter(|_| status.source == Source::Typed) {
+            self.ask_about_unbooked_credits(self.read_accounts().await, day).await?;
+        }
+        let store_source = move |contacts: &mut Contacts| {
+            if (contacts.source, contacts.bank_from) != (Some(source), bank_from) {
+                (contacts.source, contacts.bank_from, contacts.bank_posted_through) = (Some(source), bank_from, None);
+            }
+            Ok::<_, ServiceError>(())
+        };
+        self.contacts.update(store_source).await?;
+        let document = Document { number: format_unique_number("source"), ..self.get_firm_view().build_source() };
+        let mut accounts = self.read_accounts().await;
+        // A queued statement would make the source books.
+        let is_statement =
+            |document: &Document| source != Source::Books && document.get_kind() == DocumentKind::Statement;
+        accounts
+            .retain(|account| account.get_source().0 != source || account.queued_documents.iter().any(is_statement));
+        let documents: Vec<_> = accounts.iter().map(|account| (account.link, document.clone())).collect();
+        let results = self.submit_plan(guard, documents).await?;
+        if status.source == Source::Typed {
+            self.follow_source();
+        }
+        match accounts.iter().zip(results).find_map(|(account, result)| Some((account, result.err()?))) {
+            Some((account, error)) => {
+                Err(ServiceError::new(error.code, format!("{:?} keeps its source: {error}", account.peer_name)))
+            }
+            None => self.get_source().await,
+        }
+    }
+
+    /// Fails if a credit note waits for the next complete export, because no other source would book it.
+    async fn check_pending_credit_notes(&self) -> Result<(), ServiceError> {
+        let filter = TransferFilter { state: TransferState::Pending, ..TransferFilter::default() };
+        let transfers = self.list_transfers(filter, 0, usize::MAX).await?;
+        match transfers.iter().find(|transfer| transfer.credit.origin == CreditOrigin::CreditNote) {
+            None => Ok(()),
+            Some(Transfer { id, number, peer_name, .. }) => Err(ServiceError::invalid(format!(
+                "{number:?} for {peer_name:?} is in no complete export yet; import one that has it, or dismiss transfer \
+                 {id} and issue the credit note again after this change"
+            ))),
+        }
+    }
+
+    /// Gives the firm's source to each trustline that is opened, until that source is `typed`. With an older peer it
+    /// waits in the outbox, where it precedes the first set-off after that peer's upgrade.
+    pub(crate) fn follow_source(self: &Arc<Self>) {
+        let (service, mut commits) = (self.clone(), self.engine.watch_commits());
+        tokio::spawn(async move {
+            while service.get_firm_view().source != Source::Typed {
+                let guard = service.start_plan().await;
+                let firm = service.get_firm_view();
+                let list_links =
+                    |node: &Node| Vec::from_iter(node.iter_links().filter(|link| lacks_source(node, *link)));
+                let links =
+                    service.engine.look_up(list_links).await.into_iter().filter(|_| firm.source != Source::Typed);
+                let document = Document { number: format_unique_number("source"), ..firm.build_source() };
+                service.submit_plan(guard, Vec::from_iter(links.map(|link| (link, document.clone())))).await.ok();
+                tokio::time::sleep(SOURCE_CHECK_INTERVAL).await;
+                if commits.changed().await.is_err() {
+                    return;
+                }
+            }
+        });
+    }
+
+    /// Excludes or releases the invoices of `request`, and returns the result of each.
+    pub async fn set_exclusions(
+        &self,
+        request: ExclusionRequest,
+    ) -> Result<Vec<Result<Receipt, ServiceError>>, ServiceError> {
+        let (ExclusionRequest { trustline_id, invoices, excluded }, links) = (request, self.links);
+        if !(1..=MAX_NAMED_INVOICES).contains(&invoices.len()) {
+            return Err(ServiceError::invalid(format!(
+                "invoices has {} items, not 1 to {MAX_NAMED_INVOICES}",
+                invoices.len()
+            )));
+        }
+        let (link, prefix) = (
+            self.engine.look_up(move |node| links.find_body_link(node, trustline_id)).await?,
+            format_unique_number("exclude"),
+        );
+        let build_documents = move |node: &Node| {
+            let build_document = |(index, mut invoice): (usize, String)| {
+                let trustline = node.get_trustline(link);
+                if trustline.record.ledger_version < 7 {
+                    return Err(ServiceError::invalid(
+                        "the peer runs an older release; hold the invoice with a dispute instead",
+                    ));
+                }
+                node.match_spelling(link, Some(trustline.side), &mut invoice);
+                let body = DocumentBody::Exclude { invoice, exclusion: excluded.then_some(Exclusion::Other) };
+                Ok((link, Document { number: format!("{prefix} #{index}"), body }))
+            };
+            invoices.into_iter().enumerate().map(build_document).collect()
+        };
+        Ok(self.submit_documents(build_documents).await)
+    }
+}
+
+fn format_unique_number(prefix: &str) -> String {
+    format!("{prefix} {}", read_wall_clock().0)
+}
+
+/// Returns whether this firm's account on `link` has the default source, and can take another.
+fn lacks_source(node: &Node, link: LinkId) -> bool {
+    let trustline = node.get_trustline(link);
+    let state = &trustline.record.state;
+    trustline.has_caught_up && state.is_open() && has_default_source(node, link)
+}
+
+/// Returns whether this firm's account on `link` has the source `typed`, and no change of that is queued.
+pub(super) fn has_default_source(node: &Node, link: LinkId) -> bool {
+    let trustline = node.get_trustline(link);
+    trustline.record.state.get_account(trustline.side).source == Source::Typed
+        && !node.get_pending_documents(link).any(|document| matches!(document.body, DocumentBody::Source { .. }))
+}
+
+/// Returns the first day whose bank rows count after `request`, or why that request is invalid.
+fn choose_first_bank_day(status: &SourceStatus, request: &SourceRequest, today: Date) -> Result<Option<Date>, String> {
+    let next_day = status.posted_through.and_then(|day| day.tomorrow().ok());
+    match (request.source, request.from, status.source) {
+        (Source::Bank, None, Source::Bank) => Ok(status.from),
+        (Source::Bank, Some(day), Source::Bank) if status.from == Some(day) => Ok(status.from),
+        (Source::Bank, Some(_), Source::Bank) => Err("the source is bank already, so from cannot change".into()),
+        (Source::Bank, None, _) => next_day.map(Some).ok_or_else(|| {
+            "the source bank needs its first day: check that the balances have all earlier payments, and set --from DAY".into()
+        }),
+        (Source::Bank, Some(day), _) if day.yesterday().is_ok_and(|previous_day| previous_day > today) => {
+            Err(format!("from {day} is after tomorrow"))
+        }
+        (Source::Bank, Some(day), old_source)
+            if let Some(next_day) = next_day.filter(|next_day| day < *next_day || (old_source == Source::Books && day > *next_day)) =>
+        {
+            Err(format!("from is {day}, but the balances have the payments before {next_day}; set --from {next_day}"))
+        }
+        (Source::Bank, day, _) => Ok(day),
+        (_, Some(_), _) => Err("only the source bank takes from".into()),
+        (_, None, _) => Ok(None),
+    }
+}

@@ -1,0 +1,75 @@
+//! Decides from the injected faults whether a long reservation is allowed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use sinbrook_simulator::checker::{LiftEdge, LiftKey, LogSummary, get_resolution_timeout};
+use sinbrook_simulator::simulator::{Fault, FaultKind, Simulation};
+
+use super::splits::is_separating;
+use crate::support::HOUR;
+
+/// One fault holds the other edges of a loop of up to 12 hops for at most this long.
+const MAX_RELEASE_TIME: Duration = Duration::from_secs(10);
+/// The signals that release those edges cross the loop twice, so that bound holds only up to this link delay.
+pub const MAX_LINK_DELAY: Duration = Duration::from_millis(30);
+
+fn get_duration(edge: &LiftEdge) -> Duration {
+    edge.settlement.map_or(Duration::MAX, |settlement| settlement.settled_at - edge.reserved_at)
+}
+
+/// Returns the number of lifts that had a reservation open for over an hour.
+pub fn count_long_waits(summaries: &[LogSummary]) -> u64 {
+    let edges = summaries.iter().flat_map(|summary| &summary.lift_edges).filter(|edge| get_duration(edge) > HOUR);
+    edges.map(|edge| edge.lift).collect::<BTreeSet<_>>().len() as u64
+}
+
+/// Checks that each reservation ended within the first resolution timeout in which all firms of its lift were connected.
+pub fn check_resolution_times(simulation: &Simulation, summaries: &[LogSummary]) -> anyhow::Result<()> {
+    let mut lifts: BTreeMap<LiftKey, (Vec<&LiftEdge>, BTreeSet<u32>)> = BTreeMap::new();
+    for summary in summaries {
+        for edge in &summary.lift_edges {
+            let (edges, firms) = lifts.entry(edge.lift).or_default();
+            edges.push(edge);
+            firms.extend([summary.firm, summary.peer]);
+        }
+    }
+    let mut faults: Vec<&Fault> = simulation.get_faults().iter().collect();
+    faults.sort_by_key(|fault| fault.start);
+    let is_affected = |fault, firm| simulation.get_peers(firm).into_iter().any(|peer| is_separating(fault, firm, peer));
+    for (lift, (edges, firms)) in lifts {
+        let timeout = get_resolution_timeout(edges[0].hop_count);
+        for edge in edges.into_iter().filter(|edge| get_duration(edge) > timeout) {
+            let mut deadline = edge.reserved_at + timeout;
+            for fault in faults.iter().filter(|fault| firms.iter().any(|&firm| is_affected(fault, firm))) {
+                if fault.start <= deadline {
+                    deadline = deadline.max(fault.get_end() + timeout);
+                }
+            }
+            let excess = edge.reserved_at + get_duration(edge) - deadline;
+            ensure!(excess.is_zero(), "resolution: lift {lift} stayed open {excess:?} too long on a connected loop");
+        }
+    }
+    Ok(())
+}
+
+/// Checks that the only fault of a run held no reservation between two other nodes for long.
+pub fn check_release_times(simulation: &Simulation, summaries: &[LogSummary]) -> anyhow::Result<()> {
+    let faults = simulation.get_faults().iter().filter(|fault| !matches!(fault.kind, FaultKind::WrongClock(..)));
+    let [fault] = faults.collect::<Vec<_>>()[..] else { bail!("the run does not have exactly one fault") };
+    // A node with a slow disk still answers pings, so it has not failed, and the loop waits for its verdict.
+    let slowness = if let FaultKind::SlowDisk(_, sync_time) = fault.kind { 2 * sync_time } else { Duration::ZERO };
+    let is_covered = |edge: &&LiftEdge| edge.hop_count <= 12 && simulation.get_options().link_delay <= MAX_LINK_DELAY;
+    for LogSummary { firm, peer, lift_edges, .. } in summaries {
+        for edge in lift_edges.iter().filter(is_covered).filter(|_| !is_separating(fault, *firm, *peer)) {
+            let duration = edge.get_lock_duration().unwrap_or(Duration::MAX);
+            ensure!(
+                duration <= MAX_RELEASE_TIME + slowness,
+                "release: lift {} held {firm}-{peer} for {duration:?}",
+                edge.lift
+            );
+        }
+    }
+    Ok(())
+}

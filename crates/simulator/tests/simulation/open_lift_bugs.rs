@@ -1,0 +1,71 @@
+//! The known ways in which a lift breaks a promise. Each test asserts the promise, and is expected to fail.
+
+use std::time::Duration;
+
+use sinbrook_protocol::ledger::{Document, DocumentBody, Setting};
+use sinbrook_simulator::simulator::{CrashKind, Fault, FaultKind, Options, Simulation};
+
+use crate::debt_graph::{build_network, list_ring_edges, measure_score, post_invoices};
+use crate::invariants::REST_TIMEOUT;
+use crate::support::{DAY, HOUR, LONG_OUTAGE, MINUTE, Ring, SAVED, SimulationExt, add_loop};
+
+pub const HOP_COUNT: u16 = 7;
+/// The first firm outside the loop.
+pub const SPARE_FIRM: u32 = HOP_COUNT as u32;
+
+/// Returns a loop whose edges are all reserved, and whose node 5 is paused past every deadline.
+pub fn start_interrupted_ring() -> Ring {
+    let mut ring = Ring::start(HOP_COUNT, Options::default());
+    ring.run_until_reserved(HOP_COUNT - 1);
+    ring.simulation.start_fault(FaultKind::Pause(ring.get_firm(5)), 2 * LONG_OUTAGE);
+    ring
+}
+
+/// Heals the network, asserts the other promises, and returns whether the node at `position` is split.
+pub fn is_split_at_rest(ring: &mut Ring, position: u16) -> bool {
+    let (firm, all_firms) = (ring.get_firm(position), Vec::from_iter(0..SPARE_FIRM));
+    ring.simulation.assert_promises(&all_firms).splits.iter().any(|split| split.firm == firm)
+}
+
+/// Returns a loop in which nodes 2 and 5 are away past the deadlines, and node 3 has a fault after `delay`.
+pub fn start_ring_with_third_fault(kind: CrashKind, delay: Duration, duration: Duration) -> Ring {
+    let mut ring = start_interrupted_ring();
+    ring.add_common_peer();
+    ring.simulation.start_fault(FaultKind::Pause(ring.get_firm(2)), 7 * DAY + 3 * HOUR);
+    let (start, kind) = (ring.simulation.get_time() + delay, FaultKind::Crash(ring.get_firm(3), kind));
+    ring.simulation.add_fault(Fault { start, duration, kind });
+    ring
+}
+
+#[test]
+#[should_panic(expected = "bug 801")]
+fn firm_that_is_off_for_the_night_of_its_deadline_is_not_split() {
+    let mut ring = start_ring_with_third_fault(CrashKind::Kill, 7 * DAY - 2 * HOUR, 14 * HOUR);
+    assert!(!is_split_at_rest(&mut ring, 3), "bug 801: node 3 is split after one night");
+}
+
+#[test]
+#[should_panic(expected = "bug 807")]
+fn loop_of_2048_hops_is_cancelled() {
+    let mut simulation = Simulation::new(2048, Options::default());
+    add_loop(&mut simulation, &Vec::from_iter(0..2048));
+    assert!(simulation.run_until_idle(REST_TIMEOUT));
+    simulation.switch_clearing(true);
+    let percent = measure_score(&mut simulation);
+    assert!(percent >= 90.0, "bug 807: {percent:.1}%");
+}
+
+#[test]
+#[should_panic(expected = "bug 5201")]
+fn short_loop_that_cannot_be_restored_waits_for_a_firm_of_a_longer_one() {
+    let edges = [list_ring_edges(0..8), vec![(2, 0)]].concat();
+    let mut simulation = build_network(0, Duration::from_millis(10), &edges);
+    let body = DocumentBody::Amend(vec![Setting::Corrections(false)]);
+    assert_eq!(simulation.post_document(2, 0, Document { number: "final".into(), body }), SAVED);
+    post_invoices(&mut simulation, &edges[1..]);
+    simulation.run_for(REST_TIMEOUT);
+    post_invoices(&mut simulation, &edges[..1]);
+    simulation.start_fault(FaultKind::Crash(5, CrashKind::Kill), MINUTE);
+    let percent = measure_score(&mut simulation);
+    assert!(percent >= 90.0, "bug 5201: {percent:.1}%");
+}

@@ -1,0 +1,333 @@
+//! A firm loses its disk or gets an old one, while the holders of its recovery record lie, are away or lose theirs.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use sinbrook_protocol::ledger::{DocumentBody, KeyPolicy, Operation};
+use sinbrook_protocol::recovery::{LOG_UPLOAD_DELAY, RecoveryMessage};
+use sinbrook_protocol::wire::{Frame, Message};
+use sinbrook_protocol::{Amount, Node};
+use sinbrook_simulator::simulator::{CrashKind, Direction, FaultKind, Options, Simulation, build_invoice};
+
+use crate::campaign::get_seeds;
+use crate::invariants::REST_TIMEOUT;
+use crate::support::{DAY, DEBT, HOUR, LIMIT, MINUTE, QUEUED, SAVED, SECOND, SimulationExt, add_loop};
+
+const OWNER: u32 = 0;
+const HOLDERS: [u32; 3] = [1, 2, 3];
+/// Partners that hold only the locator.
+const THIEF: u32 = 4;
+const CUSTOMER: u32 = 5;
+const CENT: Amount = Amount(1);
+
+/// Returns [`OWNER`] with five partners, which also trade in a ring. Nobody confirms a restore.
+fn build_network(seed: u64) -> Simulation {
+    let options = Options {
+        seed,
+        holder_count: 3,
+        confirms_restores: false,
+        repeats_queued_documents: false,
+        ..Options::default()
+    };
+    let mut simulation = Simulation::new(6, options);
+    for firm in 1..=CUSTOMER {
+        simulation.open_trustline([OWNER, firm], [Amount::MAX; 2]);
+        assert!(simulation.run_until_idle(REST_TIMEOUT));
+    }
+    (1..=CUSTOMER).for_each(|firm| simulation.open_trustline([firm, firm % CUSTOMER + 1], [LIMIT; 2]));
+    assert!(simulation.run_until_idle(REST_TIMEOUT));
+    assert_eq!(list_holders(&simulation), HOLDERS);
+    simulation
+}
+
+fn get_owner(simulation: &Simulation) -> &Node {
+    simulation.get_node(OWNER).unwrap()
+}
+
+fn list_holders(simulation: &Simulation) -> Vec<u32> {
+    let holders = get_owner(simulation).get_recovery_status().holders;
+    (1..=CUSTOMER)
+        .filter(|&firm| holders.iter().any(|holder| holder.peer_key == simulation.get_signer(firm).0))
+        .collect()
+}
+
+fn list_invoices(simulation: &Simulation, firm: u32, peer: u32) -> Vec<String> {
+    let disk = simulation.get_disk(firm);
+    let entries = simulation.get_link(firm, peer).into_iter().flat_map(|link| disk.read_entries(link, 1));
+    let find_number = |operation| match operation {
+        Operation::Document(document) if matches!(document.body, DocumentBody::Invoice { .. }) => Some(document.number),
+        _ => None,
+    };
+    entries.filter_map(|stored| find_number(stored.entry.operation)).collect()
+}
+
+fn block_key(simulation: &mut Simulation, firm: u32) {
+    let policy = KeyPolicy { approved_key: None, blocked_key: Some(simulation.get_signer(firm).0) };
+    simulation.set_key_policy(OWNER, simulation.get_view(OWNER, firm).id, policy);
+}
+
+fn withdraw_document(simulation: &mut Simulation, peer: u32, number: &str) {
+    let link = simulation.get_link(OWNER, peer).unwrap();
+    let position =
+        get_owner(simulation).list_outbox(link).find(|view| view.document.number == number).unwrap().position;
+    simulation.update_node(OWNER, |node| node.withdraw_document(link, position, true).unwrap());
+    simulation.set_clearing(simulation.get_time(), OWNER, false);
+}
+
+/// What one holder does while the owner recovers.
+#[derive(Clone, Copy, Debug)]
+enum Conduct {
+    Honest,
+    Away,
+    /// It returns the record from before the owner's decisions.
+    OldRecord,
+    DeniesRecord,
+    WithholdsSegments,
+    AltersSegments,
+    /// It returns its first segment without end.
+    RepeatsSegment,
+}
+
+impl Conduct {
+    const ALL: [Self; 7] = [
+        Self::Honest,
+        Self::Away,
+        Self::OldRecord,
+        Self::DeniesRecord,
+        Self::WithholdsSegments,
+        Self::AltersSegments,
+        Self::RepeatsSegment,
+    ];
+
+    fn start(self, simulation: &mut Simulation, holder: u32, backup: usize) {
+        let mut first_segments = None;
+        let lie = move |_, direction, peer, frame: &mut Frame| {
+            frame.messages.retain_mut(|message| {
+                let (Message::Recovery(message), Direction::Outgoing, OWNER) = (message, direction, peer) else {
+                    return true;
+                };
+                match (self, message) {
+                    (Self::DeniesRecord, RecoveryMessage::Inventory { locator, last_stamp, .. }) => {
+                        (*locator, *last_stamp) = (None, None)
+                    }
+                    (Self::WithholdsSegments, RecoveryMessage::Segments(_)) => return false,
+                    (Self::AltersSegments, RecoveryMessage::Segments(list)) => {
+                        list.iter_mut().skip(1).for_each(|bytes| bytes[30] ^= 1)
+                    }
+                    (Self::RepeatsSegment, RecoveryMessage::Segments(list)) => {
+                        *list = first_segments
+                            .get_or_insert_with(|| list.iter().take(1).cloned().collect::<Vec<_>>())
+                            .clone()
+                    }
+                    _ => {}
+                }
+                true
+            })
+        };
+        simulation.set_interceptor(holder, Some(Box::new(lie)));
+        match self {
+            Self::Away => simulation.start_fault(FaultKind::Crash(holder, CrashKind::Kill), 10 * MINUTE),
+            Self::OldRecord => simulation.start_fault(FaultKind::Crash(holder, CrashKind::OldDisk(backup)), SECOND),
+            _ => {}
+        }
+    }
+}
+
+/// The owner queues three invoices, and after a backup withdraws one, queues a fourth and blocks `thief`.
+fn run_recovery(seed: u64, conduct: Conduct, holder: u32, thief: u32, is_empty: bool) {
+    let (mut simulation, mut random) = (build_network(seed), Xoshiro256PlusPlus::seed_from_u64(seed));
+    let case = format!("seed {seed}, holder {holder} {conduct:?}, thief {thief}, empty disk {is_empty}");
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("saved", CENT)), SAVED);
+    simulation.start_fault(FaultKind::Crash(CUSTOMER, CrashKind::Kill), MINUTE);
+    for number in ["early", "withdrawn"] {
+        assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice(number, CENT)), QUEUED);
+    }
+    simulation.run_for(3 * SECOND);
+    let backups = [OWNER, holder].map(|firm| simulation.take_backup(firm));
+    withdraw_document(&mut simulation, CUSTOMER, "withdrawn");
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("late", CENT)), QUEUED);
+    block_key(&mut simulation, thief);
+    simulation.run_for(3 * SECOND);
+    assert_eq!(simulation.post_document(thief, OWNER, build_invoice("false", CENT)), QUEUED);
+
+    conduct.start(&mut simulation, holder, backups[1]);
+    let kind = if is_empty { CrashKind::EmptyDisk } else { CrashKind::OldDisk(backups[0]) };
+    let outage = Duration::from_millis(random.random_range(1_000..90_000));
+    simulation.start_fault(FaultKind::Crash(OWNER, kind), outage);
+    // A second crash interrupts the recovery at any point.
+    simulation.run_for(outage + Duration::from_millis(random.random_range(0..3_000)));
+    random.random_bool(0.5).then(|| simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::Kill), SECOND));
+    simulation.run_for(3 * MINUTE);
+    assert!(!get_owner(&simulation).is_restored(), "{case}");
+    simulation.run_for(HOUR);
+    assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER), ["saved", "early", "late"], "{case}");
+    assert!(
+        simulation.get_view(OWNER, thief).is_blocked && list_invoices(&simulation, OWNER, thief).is_empty(),
+        "{case}"
+    );
+    assert!(simulation.get_disk(OWNER).get_refusals().is_empty(), "{case}");
+}
+
+#[test]
+fn decisions_and_queued_documents_outlast_the_disk_whatever_one_holder_does() {
+    for seed in get_seeds() {
+        let conduct = Conduct::ALL[seed as usize % Conduct::ALL.len()];
+        let (holder, is_empty) = (HOLDERS[(seed / 14) as usize % HOLDERS.len()], seed / 7 % 2 == 0);
+        run_recovery(seed, conduct, holder, if seed % 5 < 2 { holder } else { THIEF }, is_empty);
+    }
+}
+
+#[test]
+fn restored_node_saves_nothing_until_half_of_its_holders_have_answered_or_its_owner_confirms() {
+    for is_confirmed in [false, true] {
+        let mut simulation = build_network(0);
+        HOLDERS[1..].iter().for_each(|&firm| simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), DAY));
+        simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::EmptyDisk), SECOND);
+        simulation.run_for(HOUR);
+        assert_eq!(simulation.post_document(CUSTOMER, OWNER, build_invoice("1", CENT)), QUEUED);
+        assert!(get_owner(&simulation).is_restored() && get_owner(&simulation).get_recovery_status().is_waiting);
+        is_confirmed.then(|| simulation.confirm_restore(OWNER));
+        simulation.run_for(if is_confirmed { SECOND } else { DAY });
+        assert_eq!(list_invoices(&simulation, OWNER, CUSTOMER), ["1"]);
+        assert!(!get_owner(&simulation).is_restored());
+    }
+}
+
+#[test]
+fn restored_node_whose_holders_have_lost_the_record_waits_for_its_owner() {
+    let mut simulation = build_network(0);
+    (0..=3).for_each(|firm| simulation.start_fault(FaultKind::Crash(firm, CrashKind::EmptyDisk), SECOND));
+    simulation.run_for(HOUR);
+    assert_eq!(simulation.post_document(CUSTOMER, OWNER, build_invoice("1", CENT)), SAVED);
+    assert!(get_owner(&simulation).is_restored() && list_holders(&simulation) == HOLDERS);
+}
+
+/// For the firm with the empty disk, a peer that returns an old prefix is the same as one with an old disk.
+#[test]
+fn entries_return_up_to_the_last_record_if_both_ends_lose_them() {
+    for (seed, is_owner_empty, is_peer_empty) in
+        (0..4).flat_map(|seed| [(seed, true, true), (seed, true, false), (seed, false, false)])
+    {
+        let mut simulation = build_network(seed);
+        let backups = [OWNER, CUSTOMER].map(|firm| simulation.take_backup(firm));
+        let expected = Vec::from_iter((0..700).map(|index| index.to_string()));
+        expected.iter().for_each(|number| {
+            _ = simulation.submit(simulation.get_time(), OWNER, CUSTOMER, build_invoice(number, CENT))
+        });
+        simulation.run_for(LOG_UPLOAD_DELAY + MINUTE);
+        assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("unstored", CENT)), SAVED);
+        for (firm, is_empty, backup) in [(OWNER, is_owner_empty, backups[0]), (CUSTOMER, is_peer_empty, backups[1])] {
+            simulation.start_fault(
+                FaultKind::Crash(firm, if is_empty { CrashKind::EmptyDisk } else { CrashKind::OldDisk(backup) }),
+                SECOND,
+            );
+        }
+        simulation.run_for(HOUR);
+        for (firm, peer) in [(OWNER, CUSTOMER), (CUSTOMER, OWNER)] {
+            let (node, case) =
+                (simulation.get_node(firm).unwrap(), format!("seed {seed}, {is_owner_empty} {is_peer_empty}"));
+            assert!(
+                list_invoices(&simulation, firm, peer) == expected && simulation.get_view(firm, peer).is_synced,
+                "{case}"
+            );
+            assert_eq!(node.find_lost_entry_count(simulation.get_link(firm, peer).unwrap()), Some(0), "{case}");
+            assert!(!node.is_restored(), "{case}");
+        }
+    }
+}
+
+#[test]
+fn refused_invoice_of_an_old_disk_stays_refused_whatever_the_clock_did() {
+    for seed in 0..4 {
+        let mut simulation = build_network(seed);
+        assert_eq!(simulation.post_document(1, 2, build_invoice("first", LIMIT)), SAVED);
+        simulation.start_fault(FaultKind::Crash(2, CrashKind::Kill), 10 * SECOND);
+        simulation.start_fault(FaultKind::Crash(1, CrashKind::Kill), SECOND);
+        simulation.run_for(2 * SECOND);
+        simulation.start_fault(FaultKind::WrongClock(1, (10 * MINUTE).as_micros() as i64), 5 * SECOND);
+        simulation.run_for(SECOND);
+        assert_eq!(simulation.post_document(1, 2, build_invoice("refused", CENT)), QUEUED);
+        let backup = simulation.take_backup(1);
+        simulation.run_for(MINUTE);
+        assert_eq!(simulation.post_document(2, 1, build_invoice("opposite", LIMIT)), SAVED);
+        simulation.run_for(11 * MINUTE);
+        simulation.start_fault(FaultKind::Crash(1, CrashKind::OldDisk(backup)), SECOND);
+        simulation.run_for(HOUR);
+        assert_eq!(list_invoices(&simulation, 2, 1), ["first", "opposite"], "seed {seed}");
+        assert_eq!(simulation.get_disk(1).get_refusals().len(), 1);
+    }
+}
+
+#[test]
+fn blocked_and_long_absent_holders_are_replaced_and_a_former_one_discards_the_record() {
+    let mut simulation = build_network(0);
+    block_key(&mut simulation, 1);
+    simulation.start_fault(FaultKind::Crash(2, CrashKind::Kill), 5 * DAY);
+    for (duration, expected) in [(2 * DAY, [2, 3, 4]), (2 * DAY, [3, 4, 5])] {
+        simulation.run_for(duration);
+        assert_eq!(simulation.post_document(OWNER, 3, build_invoice(expected[0], CENT)), SAVED);
+        simulation.run_for(2 * LOG_UPLOAD_DELAY);
+        assert_eq!(list_holders(&simulation), expected);
+    }
+    simulation.run_for(2 * DAY);
+    let prefix = format!("held/segment/{:010}", simulation.get_link(2, OWNER).unwrap().0);
+    assert!(!simulation.get_disk(2).get_records().keys().any(|key| key.starts_with(&prefix)));
+}
+
+#[test]
+fn holder_stores_no_plain_text_and_no_more_than_a_few_snapshots() {
+    let mut simulation = build_network(0);
+    simulation.start_fault(FaultKind::Crash(CUSTOMER, CrashKind::Kill), DAY);
+    simulation.run_for(SECOND);
+    for index in 0..2_000 {
+        let number = format!("confidential {index}");
+        assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice(&number, CENT)), QUEUED);
+        simulation.run_for(2 * SECOND);
+        withdraw_document(&mut simulation, CUSTOMER, &number);
+        simulation
+            .update_node(OWNER, |node| node.write_setting(Default::default(), "test", "key", Some(vec![0; 2_000])));
+    }
+    // The withdrawals take 200 KB, and all changes 4.5 MB.
+    assert!(simulation.get_node(1).unwrap().count_held_records().1 < 700_000);
+    let disk = simulation.get_disk(1);
+    let mut values = disk.get_records().values().flat_map(|record| &record.value);
+    assert!(!values.any(|value| value.windows(12).any(|window| window == b"confidential")));
+}
+
+#[test]
+fn lifts_share_one_upload_and_then_the_network_is_silent() {
+    let mut simulation = Simulation::new(5, Options { holder_count: 3, ..Options::default() });
+    add_loop(&mut simulation, &[0, 1, 2, 3, 4]);
+    simulation.run_for(2 * LOG_UPLOAD_DELAY);
+    let upload_count = Arc::new(AtomicUsize::new(0));
+    let counter = upload_count.clone();
+    let count_uploads = move |_, direction, _, frame: &mut Frame| {
+        let is_upload = |message: &&Message| matches!(message, Message::Recovery(RecoveryMessage::Store(..)));
+        counter.fetch_add(
+            frame.messages.iter().filter(is_upload).count() * usize::from(direction == Direction::Outgoing),
+            Ordering::Relaxed,
+        );
+    };
+    simulation.set_interceptor(OWNER, Some(Box::new(count_uploads)));
+    simulation.switch_clearing(true);
+    for round in 0..20 {
+        simulation.run_for(10 * SECOND);
+        (0..5).for_each(|firm| {
+            _ = simulation.submit(
+                simulation.get_time(),
+                firm,
+                (firm + 1) % 5,
+                build_invoice(round, Amount(DEBT.0 / 20)),
+            )
+        });
+    }
+    simulation.run_for(HOUR);
+    assert!(
+        get_owner(&simulation).get_statistics().committed_lift_count > 2 && simulation.get_total_debt() == Amount::ZERO
+    );
+    assert_eq!(upload_count.load(Ordering::Relaxed), 2, "one for each holder");
+    assert!(simulation.get_time() - simulation.get_last_frame_time() > 50 * MINUTE);
+}

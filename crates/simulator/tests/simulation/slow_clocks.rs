@@ -1,0 +1,134 @@
+//! A slow clock at either end shortens no delay of set-offs.
+
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::{Document, DocumentBody, Setting, Side};
+use sinbrook_simulator::simulator::{CrashKind, FaultKind, Simulation, build_invoice};
+
+use crate::support::{DAY, DEBT, HOUR, MINUTE, SAVED, SECOND, SimulationExt, build_pair};
+
+/// Returns a pair with a delay of 48 hours, whose first firm has `side` and restarts with a clock that is off by
+/// `error_hours`.
+fn build_delayed_pair(side: Side, error_hours: i64) -> (Simulation, [u32; 2]) {
+    let (mut simulation, firm, peer) = build_pair(side);
+    let delay = Document { number: "delay".into(), body: DocumentBody::Amend(vec![Setting::DelayHours(48)]) };
+    assert_eq!(simulation.post_document(peer, firm, delay), SAVED);
+    simulation.run_for(4 * DAY);
+    step_clock(&mut simulation, firm, error_hours);
+    (simulation, [firm, peer])
+}
+
+/// Restarts `firm` with a clock that is `hour_count` hours further ahead.
+pub fn step_clock(simulation: &mut Simulation, firm: u32, hour_count: i64) {
+    simulation.start_fault(FaultKind::ClockStep(firm, hour_count * HOUR.as_micros() as i64), SECOND);
+    simulation.start_fault(FaultKind::Crash(firm, CrashKind::PowerLoss), SECOND);
+    simulation.run_for(3 * MINUTE);
+}
+
+fn post_opposite_invoices(simulation: &mut Simulation, [firm, peer]: [u32; 2], number: &str) {
+    assert_eq!(simulation.post_document(firm, peer, build_invoice(number, DEBT)), SAVED);
+    assert_eq!(simulation.post_document(peer, firm, build_invoice(number, DEBT)), SAVED);
+}
+
+fn sum_open_claims(simulation: &Simulation, [firm, peer]: [u32; 2]) -> Amount {
+    simulation.get_view(firm, peer).record.state.get_claims(Side::Sequencer)
+}
+
+fn has_open_claims(simulation: &Simulation, pair: [u32; 2]) -> bool {
+    let state = &simulation.get_view(pair[0], pair[1]).record.state;
+    state.may_have_mutual_claims() || sum_open_claims(simulation, pair) > Amount::ZERO
+}
+
+/// Posts the invoices "A", corrects the clock of the first firm, restarts both, and waits for 47 hours.
+fn correct_clock_after_invoices(simulation: &mut Simulation, pair: [u32; 2], error_hours: i64) {
+    post_opposite_invoices(simulation, pair, "A");
+    step_clock(simulation, pair[0], -error_hours);
+    step_clock(simulation, pair[1], 0);
+    simulation.run_for(47 * HOUR);
+}
+
+/// A credit frees its invoice by the booking time alone.
+fn credit_invoices(simulation: &mut Simulation, pair: [u32; 2]) {
+    for (firm, peer) in [(pair[0], pair[1]), (pair[1], pair[0])] {
+        let body = DocumentBody::CreditNote { amount: Amount(1), invoice: Some("A".into()), issue_date: None };
+        assert_eq!(simulation.post_document(firm, peer, Document { number: "C".into(), body }), SAVED);
+    }
+    simulation.run_for(MINUTE);
+}
+
+#[test]
+fn delay_lasts_its_hours_after_a_clock_is_corrected() {
+    for (side, error_hours) in Side::ALL.into_iter().flat_map(|side| [-72, -20].map(|hours| (side, hours))) {
+        let (mut simulation, pair) = build_delayed_pair(side, error_hours);
+        correct_clock_after_invoices(&mut simulation, pair, error_hours);
+        credit_invoices(&mut simulation, pair);
+        assert!(has_open_claims(&simulation, pair), "{side:?} {error_hours}");
+        simulation.run_for(2 * HOUR);
+        assert!(!has_open_claims(&simulation, pair), "{side:?} {error_hours}");
+    }
+}
+
+#[test]
+fn clock_that_stays_slow_stops_no_set_off_in_steady_trade() {
+    for side in Side::ALL {
+        let (mut simulation, pair) = build_delayed_pair(side, -5);
+        for index in 0..60 {
+            post_opposite_invoices(&mut simulation, pair, &index.to_string());
+            simulation.run_for(HOUR + 2 * MINUTE);
+        }
+        assert_eq!(sum_open_claims(&simulation, pair), Amount(46 * DEBT.0), "{side:?}");
+    }
+}
+
+#[test]
+fn clock_that_was_far_ahead_pauses_set_offs_for_at_most_one_delay() {
+    let (mut simulation, pair) = build_delayed_pair(Side::Follower, 10_000);
+    post_opposite_invoices(&mut simulation, pair, "A");
+    step_clock(&mut simulation, pair[0], -10_000);
+    simulation.run_for(49 * HOUR);
+    assert_eq!(sum_open_claims(&simulation, pair), Amount::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "bug 806")]
+fn invoices_mature_after_two_clocks_that_were_ahead_are_corrected() {
+    let (mut simulation, pair) = build_delayed_pair(Side::Follower, 10_000);
+    step_clock(&mut simulation, pair[1], 10_000);
+    assert_eq!(simulation.post_document(pair[0], pair[1], build_invoice("ahead", Amount(1))), SAVED);
+    pair.into_iter().for_each(|firm| step_clock(&mut simulation, firm, -10_000));
+    post_opposite_invoices(&mut simulation, pair, "A");
+    simulation.run_for(5 * DAY);
+    let claims = sum_open_claims(&simulation, pair);
+    assert!(claims <= Amount(1), "bug 806: {claims} is not set off after five days with a delay of two");
+}
+
+#[test]
+fn invoice_waits_for_its_due_date_after_two_clocks_that_were_ahead_are_corrected() {
+    let (mut simulation, firm, peer) = build_pair(Side::Follower);
+    let pair = [firm, peer];
+    pair.into_iter().for_each(|firm| step_clock(&mut simulation, firm, 240));
+    let terms = Document { number: "due".into(), body: DocumentBody::Amend(vec![Setting::AfterDueDate(true)]) };
+    assert_eq!(simulation.post_document(firm, peer, terms), SAVED);
+    pair.into_iter().for_each(|firm| step_clock(&mut simulation, firm, -240));
+    let due_date = Some(simulation.get_time().get_date().add_days(5));
+    for [creditor, debtor] in [pair, [peer, firm]] {
+        let body = DocumentBody::Invoice { amount: DEBT, issue_date: None, due_date };
+        assert_eq!(simulation.post_document(creditor, debtor, Document { number: "A".into(), body }), SAVED);
+    }
+    simulation.run_for(4 * DAY);
+    assert!(has_open_claims(&simulation, pair), "the invoices are set off before their due date");
+    simulation.run_for(7 * DAY);
+    assert!(!has_open_claims(&simulation, pair));
+}
+
+#[test]
+fn delay_lasts_its_hours_although_the_sequencer_loses_its_disk() {
+    let (mut simulation, pair) = build_delayed_pair(Side::Follower, -72);
+    let backup = simulation.take_backup(pair[1]);
+    post_opposite_invoices(&mut simulation, pair, "A");
+    simulation.start_fault(FaultKind::Crash(pair[1], CrashKind::OldDisk(backup)), SECOND);
+    simulation.run_for(3 * MINUTE);
+    assert!(has_open_claims(&simulation, pair));
+    step_clock(&mut simulation, pair[0], 72);
+    simulation.run_for(HOUR);
+    assert!(has_open_claims(&simulation, pair), "the invoices are set off after 1 of 48 hours");
+}

@@ -1,0 +1,282 @@
+//! Backups: one SQLite file with a copy of the ledger and, in an extra table, the other files of the data directory.
+
+mod encryption;
+
+use std::fs::{File, Permissions};
+use std::io::{self, Read, Seek, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
+
+use rusqlite::Connection;
+use rustix::fs::Access;
+use sinbrook_platform::files::{FileError, PARTIAL_PREFIX, attach_path, read_text_file};
+use sinbrook_protocol::{Digest, PublicKey};
+use tempfile::{NamedTempFile, TempDir};
+
+pub(crate) use self::encryption::open_backup;
+use crate::config::{CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME};
+use crate::contacts::Contacts;
+use crate::database::{self, LEDGER_FILE_NAME, StoreError};
+use crate::phrase::RecoveryPhrase;
+use crate::transfer_archive::{TRANSFERS_FILE_NAME, TransferStoreError, back_up_transfers};
+
+/// The checksum follows the last page, where SQLite ignores it.
+const CHECKSUM_BYTES: usize = 32;
+const CHECKSUM_BLOCK_BYTES: u64 = 64 << 10;
+/// The size of an SQLite database is a multiple of this.
+const MIN_PAGE_BYTES: u64 = 512;
+/// The free space that a backup leaves to the node on their common disk.
+const RESERVED_BYTES: u64 = 8 << 20;
+
+/// Keeps two downloads from counting on the same free space.
+static COPY_LOCK: Mutex<()> = Mutex::new(());
+
+/// Why a backup cannot be written or restored.
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    /// The settings or the contacts cannot be read.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// A file cannot be read or written.
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// The ledger cannot be read, or is in use.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The transfers cannot be read or written.
+    #[error(transparent)]
+    Transfers(#[from] TransferStoreError),
+    /// The backup cannot be written.
+    #[error("cannot write the backup: {0}")]
+    Write(#[from] rusqlite::Error),
+    /// The backup could take the space that the node needs.
+    #[error(
+        "the backup needs {required_bytes} free bytes on the node's disk, which has {free_bytes}; free some space, or \
+         write it to another disk with `sinbrook backup`"
+    )]
+    NoSpace {
+        /// The size of the databases, plain and encrypted, and a reserve.
+        required_bytes: u64,
+        /// What the disk has.
+        free_bytes: u64,
+    },
+    /// The file to restore is incomplete, damaged or something else.
+    #[error("the file is not an intact Sinbrook backup: {0}")]
+    Damaged(String),
+    /// No given phrase decrypts the file.
+    #[error("the backup needs the recovery phrase of the key that the firm had when it was written")]
+    NeedsPhrase,
+    /// Restoring would replace a ledger, which may be newer.
+    #[error("{} exists, and a restore never replaces a ledger; restore into a new directory", .0.display())]
+    LedgerExists(PathBuf),
+    /// Restoring would replace a key.
+    #[error("{} is the key of another firm; restore into a new directory", .0.display())]
+    OtherIdentity(PathBuf),
+    /// The directory and the backup have different keys of one firm, and neither file has the other's key.
+    #[error(
+        "{} has the key {}, the backup has {}, and neither is known to replace the other. If the backup's key is the \
+         later one, move that file elsewhere and repeat. Otherwise restore into a new directory, and copy \
+         {IDENTITY_FILE_NAME} and {CONFIG_FILE_NAME} into it",
+        path.display(), keys[0], keys[1]
+    )]
+    UnorderedKeys {
+        /// The directory's key file.
+        path: PathBuf,
+        /// The current key of the directory, and that of the backup.
+        keys: [PublicKey; 2],
+    },
+}
+
+/// When a backup is encrypted with the recovery phrase.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Encryption {
+    /// Always.
+    Always,
+    /// Unless the directory comes from a release without that phrase, and nobody has asked for it. Its owner could not
+    /// restore such a backup.
+    OncePhraseIsKnown,
+    /// Never.
+    Never,
+}
+
+/// Writes a backup of the node in `data_directory`, which may be running, to a private file in `output_directory`.
+pub fn create_temporary_backup(
+    data_directory: &Path,
+    output_directory: &Path,
+    encryption: Encryption,
+) -> Result<NamedTempFile, BackupError> {
+    let file = NamedTempFile::new_in(output_directory).map_err(attach_path(output_directory))?;
+    Ok(complete_backup(data_directory, file, encryption)?.0)
+}
+
+/// Writes a backup to the empty `file`. Returns the file that has it, and whether that is an encrypted one beside `file`.
+fn complete_backup(
+    data_directory: &Path,
+    file: NamedTempFile,
+    encryption: Encryption,
+) -> Result<(NamedTempFile, bool), BackupError> {
+    let _copy_lock = COPY_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+    let phrase = write_backup(data_directory, &file)?;
+    let needs_phrase = || match Contacts::load(data_directory) {
+        Err(StoreError::OlderFormat(_)) => Ok(true),
+        result => result.map(|contacts| contacts.needs_phrase),
+    };
+    if encryption == Encryption::Never || (encryption == Encryption::OncePhraseIsKnown && needs_phrase()?) {
+        return Ok((file, false));
+    }
+    let directory = file.path().parent().unwrap_or(data_directory);
+    let mut output = NamedTempFile::new_in(directory).map_err(attach_path(directory))?;
+    let result = encryption::encrypt_file(file.as_file(), output.as_file(), &phrase).and_then(|()| output.rewind());
+    result.map_err(attach_path(output.path()))?;
+    Ok((output, true))
+}
+
+/// Writes a plain backup to `file`, and returns the phrase of its key.
+fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<RecoveryPhrase, BackupError> {
+    Config::load(data_directory)?;
+    check_free_space(data_directory, file)?;
+    database::copy_ledger(data_directory, file.path())?;
+    if rustix::fs::access(data_directory, Access::WRITE_OK).is_ok() {
+        back_up_transfers(data_directory, file.path())?;
+    } else {
+        back_up_read_only_transfers(data_directory, file.path())?;
+    }
+
+    let connection = Connection::open(file.path())?;
+    connection.execute_batch(
+        "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; CREATE TABLE files (name TEXT, content TEXT)",
+    )?;
+    let add_file = |name: &str, content: String| connection.execute("INSERT INTO files VALUES (?, ?)", (name, content));
+    // A replacement writes these in the opposite order, so no backup has the new key with the old tokens.
+    let key_text = read_text_file(&data_directory.join(IDENTITY_FILE_NAME))?;
+    let phrase = RecoveryPhrase::list_phrases(&key_text).into_iter().next();
+    add_file(IDENTITY_FILE_NAME, key_text)?;
+    add_file(CONFIG_FILE_NAME, read_text_file(&data_directory.join(CONFIG_FILE_NAME))?)?;
+    let append_checksum = |mut file: &File| {
+        // SQLite opens the file by its path, and creates an empty database if it has been deleted.
+        let metadata = file.metadata()?;
+        if metadata.nlink() == 0 {
+            return Err(io::Error::other("the temporary file was deleted during the backup"));
+        }
+        let checksum = compute_checksum(file, metadata.len())?;
+        file.write_all(&checksum)?;
+        file.rewind()
+    };
+    append_checksum(file.as_file()).map_err(attach_path(file.path()))?;
+    Ok(phrase.ok_or_else(|| ConfigError::MissingKey(data_directory.into()))?)
+}
+
+/// Fails if the backup in `file` could fill the disk of `data_directory`, since a node stops when a commit fails.
+fn check_free_space(data_directory: &Path, file: &NamedTempFile) -> Result<(), BackupError> {
+    let measure_space = || {
+        let device = file.as_file().metadata()?.dev();
+        let paths = [data_directory.into(), data_directory.join(LEDGER_FILE_NAME)];
+        if !paths.iter().any(|path: &PathBuf| path.metadata().is_ok_and(|metadata| metadata.dev() == device)) {
+            return Ok(None);
+        }
+        let names = list_database_files(TRANSFERS_FILE_NAME).into_iter().chain([LEDGER_FILE_NAME.into()]);
+        let paths = names.map(|name| data_directory.join(name)).chain([database::get_wal_path(data_directory)]);
+        let sizes = paths.filter_map(|path| Some(path.metadata().ok()?.len()));
+        let disk = rustix::fs::fstatvfs(file)?;
+        // Some file systems report no size.
+        let free_bytes = (disk.f_blocks > 0).then(|| disk.f_bavail.saturating_mul(disk.f_frsize));
+        io::Result::Ok(free_bytes.map(|free_bytes| (2 * sizes.sum::<u64>() + RESERVED_BYTES, free_bytes)))
+    };
+    match measure_space().map_err(attach_path(data_directory))? {
+        Some((required_bytes, free_bytes)) if free_bytes < required_bytes => {
+            Err(BackupError::NoSpace { required_bytes, free_bytes })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns the files with the content of the SQLite database `name`.
+fn list_database_files(name: &str) -> [String; 2] {
+    [name.into(), format!("{name}-wal")]
+}
+
+/// Adds the transfers of a read-only snapshot, in which SQLite cannot create the index of a WAL, through a copy.
+fn back_up_read_only_transfers(data_directory: &Path, backup_path: &Path) -> Result<(), BackupError> {
+    // A running node has that index, and a copy of its files would be inconsistent.
+    if data_directory.join(format!("{TRANSFERS_FILE_NAME}-shm")).exists() {
+        return Ok(back_up_transfers(data_directory, backup_path)?);
+    }
+    let directory = TempDir::new_in(backup_path.parent().unwrap_or(backup_path)).map_err(attach_path(backup_path))?;
+    for name in list_database_files(TRANSFERS_FILE_NAME) {
+        let path = data_directory.join(&name);
+        if path.exists() {
+            std::fs::copy(&path, directory.path().join(name)).map_err(attach_path(&path))?;
+        }
+    }
+    Ok(back_up_transfers(directory.path(), backup_path)?)
+}
+
+/// Returns the checksum of the first `byte_count` bytes of `file`, and leaves its position after them.
+fn compute_checksum(mut file: &File, byte_count: u64) -> io::Result<[u8; CHECKSUM_BYTES]> {
+    file.rewind()?;
+    let (mut content, mut checksum) = (file.take(byte_count), Digest::compute(&[b"sinbrook backup 1"]));
+    let mut block = Vec::new();
+    while content.by_ref().take(CHECKSUM_BLOCK_BYTES).read_to_end(&mut block)? > 0 {
+        checksum = Digest::compute(&[&checksum.0, &block]);
+        block.clear();
+    }
+    Ok(checksum.0)
+}
+
+/// Verifies and removes the checksum of the copy of a backup in `file`. Returns false for a backup of a release before
+/// 0.4.0, which has none.
+pub(crate) fn remove_checksum(file: &NamedTempFile) -> Result<bool, BackupError> {
+    let (mut copy, attach_path) = (file.as_file(), attach_path(file.path()));
+    let byte_count = copy.metadata().map_err(&attach_path)?.len();
+    let page_bytes = byte_count - byte_count % MIN_PAGE_BYTES;
+    if page_bytes == byte_count {
+        return Ok(false);
+    }
+    let (expected, mut checksum) = (compute_checksum(copy, page_bytes).map_err(&attach_path)?, Vec::new());
+    copy.read_to_end(&mut checksum).and_then(|_| copy.set_len(page_bytes)).map_err(&attach_path)?;
+    if checksum == expected { Ok(true) } else { Err(BackupError::Damaged("it is truncated or altered".into())) }
+}
+
+/// A backup that gets its name only once it is complete.
+pub struct PendingBackup {
+    file: NamedTempFile,
+    directory: TempDir,
+    path: PathBuf,
+}
+
+impl PendingBackup {
+    /// Creates an empty file in a private temporary directory beside `path`.
+    pub fn create(path: &Path) -> Result<Self, FileError> {
+        let path = std::path::absolute(path).map_err(attach_path(path))?;
+        let output_directory = path.parent().unwrap_or(&path);
+        let mut builder = tempfile::Builder::new();
+        builder.prefix(PARTIAL_PREFIX).permissions(Permissions::from_mode(0o700));
+        let directory = builder.tempdir_in(output_directory).map_err(attach_path(output_directory))?;
+        Ok(Self { file: NamedTempFile::new_in(&directory).map_err(attach_path(output_directory))?, directory, path })
+    }
+
+    /// Returns the directory that a process must delete if it exits during [`PendingBackup::finish`]. Without it,
+    /// SQLite cannot create the file again.
+    pub fn get_temporary_directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    /// Writes a backup of the node in `data_directory` to the new file, completely or not at all. Returns whether it is
+    /// encrypted.
+    pub fn finish(self, data_directory: &Path, encryption: Encryption) -> Result<bool, BackupError> {
+        let (file, is_encrypted) = complete_backup(data_directory, self.file, encryption)?;
+        persist_file(file, self.path.parent().unwrap_or(&self.path), &self.path)?;
+        Ok(is_encrypted)
+    }
+}
+
+/// Durably renames `file` to the new `path` in `directory`.
+pub(crate) fn persist_file(file: NamedTempFile, directory: &Path, path: &Path) -> Result<(), FileError> {
+    let persist = || {
+        file.as_file().sync_all()?;
+        file.persist_noclobber(path)?;
+        File::open(directory)?.sync_all()
+    };
+    persist().map_err(attach_path(path))
+}

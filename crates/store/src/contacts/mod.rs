@@ -1,0 +1,221 @@
+//! What a firm keeps outside the shared logs: account codes, invitations, write-offs, blocks and other settings.
+
+mod invitation;
+mod keys;
+mod records;
+mod rows;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use sinbrook_formats::calendar::read_wall_clock;
+use sinbrook_formats::import::ConfirmedLayouts;
+use sinbrook_formats::table::is_equal_ignoring_case;
+use sinbrook_protocol::ledger::SetOffTerms;
+use sinbrook_protocol::storage::{Record, Write, WriteBatch};
+use sinbrook_protocol::{Node, PublicKey, Time, TrustlineId};
+use sinbrook_reports::attention::ForcedWithdrawal;
+use sinbrook_reports::exports::SetOffExport;
+
+pub use self::invitation::{Extension, Invitation, get_invitation_id};
+pub use self::keys::{Block, PeerKeys};
+pub use self::records::{Acceptance, IssuedInvitation, OmittedLimits};
+use crate::clearing::{ClearingHours, Override};
+use crate::database::{Reader, Store, StoreError};
+
+/// The attention list looks up each of them in the ledger.
+const MAX_FORCED_WITHDRAWALS: usize = 1000;
+
+const MAX_LABEL_BYTES: usize = 200;
+
+/// The settings of a firm. Its JSON is also that of `contacts.json` of the releases up to 0.4.0.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Contacts {
+    /// Each peer's code in the firm's accounting system. Codes are unique, ignoring letter case.
+    pub account_codes: BTreeMap<TrustlineId, String>,
+    /// The layouts of CSV files that the owner has confirmed.
+    pub confirmed_layouts: ConfirmedLayouts,
+    /// The route by which customers' debts fall, once the owner has chosen one.
+    pub source: Option<sinbrook_protocol::ledger::Source>,
+    /// With the source `bank`, the first day whose rows count.
+    pub bank_from: Option<jiff::civil::Date>,
+    /// With the source `bank`, the latest day that an import has posted.
+    pub bank_posted_through: Option<jiff::civil::Date>,
+    /// An import has named the customers that are factored or collected by direct debit.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_collection_answer: bool,
+    /// The exports of set-offs for the accounting system, by number.
+    pub set_off_exports: BTreeMap<u32, SetOffExport>,
+    /// What releases up to 0.4.0 recorded about their exports. The next export converts it.
+    pub export_times: BTreeMap<String, serde_json::Value>,
+    /// The rest of that record.
+    pub export_closings: BTreeMap<String, serde_json::Value>,
+    /// The invitations that this firm made, by id.
+    pub invitations: BTreeMap<String, IssuedInvitation>,
+    /// The invitations that this firm accepted, and whose inviter's answer has yet to arrive, by the inviter's key.
+    pub acceptances: BTreeMap<PublicKey, Acceptance>,
+    /// The expiry of each invitation with which this firm has opened a trustline as the invited firm, by id.
+    pub used_invitations: BTreeMap<String, Time>,
+    /// The expiry of each waiting acceptance whose inviter had revoked the invitation, by id.
+    pub refused_invitations: BTreeMap<String, Time>,
+    /// The `peer_address` and the expiry of each revoked invitation whose acceptance may wait there, by id.
+    pub revoked_offers: BTreeMap<String, (String, Time)>,
+    /// For a trustline that this firm closed or changed, the latest `created_at` of the invitations that are older than
+    /// that change. The peer cannot undo the change with any of them.
+    pub superseded_invitations: BTreeMap<TrustlineId, Time>,
+    /// The set-off terms with which this firm opens a new trustline.
+    pub default_set_off: SetOffTerms,
+    /// What `PUT /v1/clearing` has put in place of `clearing` in `config.toml`.
+    pub clearing_switch: Option<Override<bool>>,
+    /// The same for `clearing_hours`.
+    pub clearing_hours: Option<Override<Option<ClearingHours>>>,
+    /// The directory comes from a release without a recovery phrase, and its owner has not asked for that since.
+    pub needs_phrase: bool,
+    /// The trustlines whose peer is gone for good.
+    pub write_offs: BTreeMap<TrustlineId, WriteOff>,
+    /// The latest documents that were withdrawn by force, oldest first.
+    pub forced_withdrawals: Vec<ForcedWithdrawal>,
+    /// The keys of peers that this firm has approved or blocked.
+    pub peer_keys: BTreeMap<TrustlineId, PeerKeys>,
+}
+
+/// A firm's own note that a peer is gone for good.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct WriteOff {
+    /// When it was made.
+    #[schema(value_type = String, format = DateTime)]
+    pub written_off_at: jiff::Timestamp,
+    /// Why it was made.
+    pub note: Option<String>,
+}
+
+impl Contacts {
+    /// Adds `withdrawal` unless it is known, and forgets the oldest beyond [`MAX_FORCED_WITHDRAWALS`].
+    pub fn add_forced_withdrawal(&mut self, withdrawal: ForcedWithdrawal) {
+        if !self.forced_withdrawals.contains(&withdrawal) {
+            self.forced_withdrawals.push(withdrawal);
+            self.forced_withdrawals.drain(..self.forced_withdrawals.len().saturating_sub(MAX_FORCED_WITHDRAWALS));
+        }
+    }
+
+    /// Reads the contacts of the ledger in `data_directory`.
+    pub fn load(data_directory: &Path) -> Result<Self, StoreError> {
+        Self::read(&Reader::open(data_directory)?)
+    }
+
+    /// Stores the contacts in the ledger of `store`, whose node is stopped.
+    pub fn save(&self, store: &mut Store) -> Result<(), StoreError> {
+        let (changes, stamp) = (self.list_changes(&Self::read(&store.open_reader()?)?), read_wall_clock());
+        let writes = changes.into_iter().map(|(key, value)| Write::Record(Record { key, stamp, value }.into()));
+        store.commit(WriteBatch { writes: writes.collect() })
+    }
+
+    /// Passes the write-offs and the decisions about keys to `node`.
+    pub fn apply_restrictions(&self, node: &mut Node, now: Time) {
+        let known_ids = Vec::from_iter(node.iter_links().map(|link| node.get_trustline(link).id));
+        for &id in known_ids.iter().chain(self.write_offs.keys()) {
+            node.set_trustline_clearing(now, id, !self.write_offs.contains_key(&id));
+        }
+        self.peer_keys.iter().for_each(|(&id, keys)| node.set_key_policy(now, id, keys.get_policy()));
+    }
+
+    /// Removes the invitations that nobody has used, and the acceptances that wait for their inviter.
+    pub fn remove_unused_invitations(&mut self) {
+        self.invitations.retain(|_, issued| issued.accepted_by.is_some());
+        self.acceptances.clear();
+    }
+
+    /// Keeps the invitations up to `created_at` from changing `trustline`.
+    pub fn supersede_invitations(&mut self, trustline: TrustlineId, created_at: Time) {
+        let time = self.superseded_invitations.entry(trustline).or_insert(created_at);
+        *time = created_at.max(*time);
+    }
+
+    /// Does the same if there is such an invitation.
+    pub fn supersede_existing_invitations(&mut self, trustline: TrustlineId, created_at: Time) {
+        if self.invitations.values().any(|issued| issued.created_at <= created_at) {
+            self.supersede_invitations(trustline, created_at);
+        }
+    }
+
+    /// Returns whether this firm has changed its trustline with `peer_key` since it made `issued`.
+    pub fn is_superseded(&self, issued: &IssuedInvitation, peer_key: PublicKey) -> bool {
+        let trustline = TrustlineId::from_keys(issued.invitation.inviter_key, peer_key);
+        self.superseded_invitations.get(&trustline).is_some_and(|&time| issued.created_at <= time)
+    }
+
+    /// Returns the trustline that has `account_code`.
+    fn find_account(&self, account_code: &str) -> Option<TrustlineId> {
+        self.account_codes.iter().find(|(_, code)| is_equal_ignoring_case(code, account_code)).map(|(id, _)| *id)
+    }
+
+    /// Fails if `account_code` is malformed, or belongs to a trustline other than `owner`.
+    pub fn check_account_code(&self, account_code: &str, owner: Option<TrustlineId>) -> Result<(), String> {
+        validate_label("account_code", account_code)?;
+        match self.find_account(account_code).filter(|id| Some(*id) != owner) {
+            Some(_) => Err(format!(
+                "account_code {account_code:?} already belongs to another firm; search the trustlines for that code"
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// Fails if an open invitation has `account_code`, or a waiting acceptance of a trustline other than `owner`.
+    pub fn check_promised_code(
+        &self,
+        account_code: &str,
+        own_key: PublicKey,
+        owner: TrustlineId,
+    ) -> Result<(), String> {
+        let is_match = |issued: &&IssuedInvitation| {
+            issued.is_open(read_wall_clock()) && is_same_code(&issued.account_code, account_code)
+        };
+        if let Some(IssuedInvitation { label, .. }) = self.invitations.values().find(is_match) {
+            let recipient = label.as_ref().map(|label| format!(" for {label:?}")).unwrap_or_default();
+            return Err(format!(
+                "account_code {account_code:?} belongs to an open invitation{recipient}; revoke that first, or use \
+                 another code"
+            ));
+        }
+        self.check_waiting_code(account_code, |inviter_key| TrustlineId::from_keys(own_key, inviter_key) == owner)
+    }
+
+    /// Fails if a waiting acceptance has `account_code`, unless `is_owner` holds for the key of its inviter.
+    pub fn check_waiting_code(&self, account_code: &str, is_owner: impl Fn(PublicKey) -> bool) -> Result<(), String> {
+        let is_match = |Acceptance { invitation, account_code: code, .. }: &&Acceptance| {
+            read_wall_clock() < invitation.expires_at
+                && is_same_code(code, account_code)
+                && !is_owner(invitation.inviter_key)
+        };
+        self.acceptances.values().find(is_match).map_or(Ok(()), |acceptance| {
+            let name = &acceptance.invitation.profile.name;
+            Err(format!(
+                "account_code {account_code:?} belongs to the accepted invitation of {name:?}; use another code"
+            ))
+        })
+    }
+
+    /// Gives `account_code` to `trustline`, or removes its code.
+    pub fn set_account_code(&mut self, trustline: TrustlineId, account_code: Option<String>) -> Result<(), String> {
+        account_code.iter().try_for_each(|code| self.check_account_code(code, Some(trustline)))?;
+        match account_code {
+            Some(code) => self.account_codes.insert(trustline, code),
+            None => self.account_codes.remove(&trustline),
+        };
+        Ok(())
+    }
+}
+
+fn is_same_code(code: &Option<String>, other: &str) -> bool {
+    code.as_deref().is_some_and(|code| is_equal_ignoring_case(code, other))
+}
+
+/// Checks a short text that a user gave for `field`.
+pub fn validate_label(field: &str, text: &str) -> Result<(), String> {
+    if (1..=MAX_LABEL_BYTES).contains(&text.len()) && text.trim() == text && !text.chars().any(char::is_control) {
+        return Ok(());
+    }
+    Err(format!("{field} must have 1 to {MAX_LABEL_BYTES} bytes, no surrounding spaces and no control characters"))
+}

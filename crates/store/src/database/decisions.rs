@@ -1,0 +1,86 @@
+//! A copy beside the ledger of the owner's decisions that forbid a document or a set-off.
+//!
+//! No holder may be connected when the owner decides, or when a lost or old ledger starts. The copy is merged by stamp at
+//! each start, so an old or missing one undoes nothing.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write as _};
+use std::path::Path;
+
+use rusqlite::Connection;
+use sinbrook_platform::files::{create_private_file, write_private_file};
+use sinbrook_protocol::Time;
+use sinbrook_protocol::recovery::{ENDED_SECTION, PEER_KEY_SECTION, WITHDRAWN};
+use sinbrook_protocol::storage::{Record, SETTING_PREFIX, Write, get_prefix_end};
+
+use super::StoreError;
+use super::transaction::apply_writes;
+
+/// Each line is one [`Record`] in JSON.
+const FILE_NAME: &str = "decisions.jsonl";
+const SECTIONS: [&str; 4] = [PEER_KEY_SECTION, "contacts/write_offs", "contacts/clearing_switch", ENDED_SECTION];
+
+fn is_decision(record: &Record) -> bool {
+    let key = record.key.strip_prefix(SETTING_PREFIX).unwrap_or_default();
+    SECTIONS.iter().any(|section| key.starts_with(section))
+        && (!key.starts_with(ENDED_SECTION) || record.value.as_deref() == Some(WITHDRAWN))
+}
+
+/// Returns the keys of the decisions among `writes`.
+pub(super) fn list_keys(writes: &[Write]) -> Vec<String> {
+    let find_key = |write: &Write| match write {
+        Write::Record(record) | Write::MergeRecord(record) if is_decision(record) => Some(record.key.clone()),
+        _ => None,
+    };
+    writes.iter().filter_map(find_key).collect()
+}
+
+/// Returns the lines of the stored decisions whose key starts with one of `prefixes`.
+fn format_lines(connection: &Connection, prefixes: &[String]) -> Result<String, StoreError> {
+    let mut statement = connection.prepare("SELECT * FROM records WHERE key >= ? AND key < ?")?;
+    let read_record = |row: &rusqlite::Row<'_>| -> rusqlite::Result<_> {
+        Ok(Record { key: row.get(0)?, stamp: Time(row.get(1)?), value: row.get(2)? })
+    };
+    let mut text = String::new();
+    for prefix in prefixes {
+        for record in statement.query_map([prefix, &get_prefix_end(prefix)], read_record)? {
+            if let Some(record) = Some(record?).filter(is_decision) {
+                text += &(serde_json::to_string(&record).expect("a record has no map") + "\n");
+            }
+        }
+    }
+    Ok(text)
+}
+
+/// Merges the copy in `data_directory` into the ledger of `connection`, and then makes it equal to the result. That
+/// drops replaced lines, and one that a crash has left incomplete.
+pub(super) fn merge_copy(connection: &Connection, data_directory: &Path) -> Result<(), StoreError> {
+    let bytes = match fs::read(data_directory.join(FILE_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        result => result?,
+    };
+    let records = bytes.split(|byte| *byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok());
+    apply_writes(connection, records.filter(is_decision).map(|record| Write::MergeRecord(record.into())))?;
+    let text = format_lines(connection, &SECTIONS.map(|section| format!("{SETTING_PREFIX}{section}")))?;
+    if text.as_bytes() != bytes {
+        write_private_file(data_directory, FILE_NAME, &text).map_err(io::Error::other)?;
+    }
+    Ok(())
+}
+
+/// Durably appends the committed decisions with `keys` to the copy in `data_directory`.
+pub(super) fn append_copy(connection: &Connection, data_directory: &Path, keys: &[String]) -> Result<(), StoreError> {
+    if keys.is_empty() {
+        return Ok(());
+    }
+    let path = data_directory.join(FILE_NAME);
+    let is_new = !path.exists();
+    create_private_file(&path)?;
+    let mut file = OpenOptions::new().append(true).open(path)?;
+    file.write_all(format_lines(connection, keys)?.as_bytes())?;
+    file.sync_data()?;
+    if is_new {
+        fs::File::open(data_directory)?.sync_all()?;
+    }
+    Ok(())
+}

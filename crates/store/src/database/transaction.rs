@@ -1,0 +1,158 @@
+//! Applies writes to the tables.
+
+use std::path::Path;
+
+use rusqlite::{Connection, params};
+use sinbrook_platform::random::generate_random_bytes;
+use sinbrook_protocol::ledger::{Document, DocumentKey, Operation};
+use sinbrook_protocol::storage::{StoredEntry, Write};
+use sinbrook_protocol::{LinkId, wire};
+use sinbrook_sqlite::row_store;
+use sinbrook_sqlite::sql::execute_statement;
+
+use super::StoreError;
+use super::decisions::merge_copy;
+use super::legacy::import_directory;
+use super::locator::import_copy;
+use super::log::{Overlay, Salt};
+use super::migration::{migrate_records, migrate_tables};
+use super::schema::{
+    FORMAT_VERSION, MAX_SEQUENCE, RECORD_TABLE, RESTORED_MODE_KEY, encode_identity, get_entry_key, get_namespace,
+    read_salt,
+};
+
+/// Runs `change` in one transaction, which also replaces the salt. Returns the new salt.
+pub(super) fn run_transaction(
+    connection: &Connection,
+    change: impl FnOnce() -> Result<(), StoreError>,
+) -> Result<Salt, StoreError> {
+    execute_statement(connection, "BEGIN IMMEDIATE", [])?;
+    change()?;
+    let salt = generate_random_bytes();
+    execute_statement(connection, "UPDATE lift_log SET salt = ?", [salt])?;
+    execute_statement(connection, "COMMIT", [])?;
+    Ok(salt)
+}
+
+/// Applies the lift log `log_bytes` to a database of `format_version`, and converts it to the current format with
+/// the files of earlier releases in `data_directory`. Returns the new salt, which also voids any intact records beyond a damaged one.
+pub(super) fn recover_database(
+    connection: &Connection,
+    format_version: i32,
+    log_bytes: &[u8],
+    data_directory: Option<&Path>,
+) -> Result<Salt, StoreError> {
+    run_transaction(connection, || {
+        if format_version < 4 {
+            migrate_tables(connection)?;
+        }
+        if format_version < FORMAT_VERSION {
+            connection.execute_batch(RECORD_TABLE)?;
+            migrate_records(connection, format_version, log_bytes)?;
+        } else {
+            let mut overlay = Overlay::new(read_salt(connection)?);
+            overlay.read_records(log_bytes)?;
+            apply_writes(connection, overlay.into_writes())?;
+        }
+        let Some(data_directory) = data_directory else { return Ok(()) };
+        import_directory(connection, data_directory)?;
+        merge_copy(connection, data_directory)?;
+        import_copy(connection, data_directory)
+    })
+}
+
+/// Applies `writes` in order, within the caller's transaction.
+pub(super) fn apply_writes(connection: &Connection, writes: impl IntoIterator<Item = Write>) -> Result<(), StoreError> {
+    Ok(writes.into_iter().try_for_each(|write| apply_write(connection, &write))?)
+}
+
+fn apply_write(connection: &Connection, write: &Write) -> rusqlite::Result<()> {
+    match write {
+        Write::Trustline(link, record) => {
+            // Unlike REPLACE, an update rewrites a row of unchanged size in place, which dirties one page.
+            let sql = "INSERT INTO trustlines VALUES (?, ?) ON CONFLICT DO UPDATE SET record = excluded.record";
+            execute_statement(connection, sql, params![link.0, wire::encode(record)])
+        }
+        Write::Entry(link, stored) => insert_entry(connection, *link, stored),
+        Write::Items(link, changes) => row_store::write_rows(connection, *link, changes),
+        Write::Truncate { link, entry_count } => {
+            let keys = [get_entry_key(*link, *entry_count), get_entry_key(*link, MAX_SEQUENCE)];
+            execute_statement(connection, "DELETE FROM entries WHERE key > ? AND key <= ?", keys)?;
+            let parameters = params![link.0, *entry_count as i64];
+            execute_statement(connection, "DELETE FROM documents WHERE link = ? AND sequence > ?", parameters)
+        }
+        Write::Outbox { link, position, record: Some(record) } => {
+            let parameters = params![link.0, *position as i64, wire::encode(record)];
+            let sql = "UPDATE outbox SET record = ?3 WHERE link = ?1 AND position = ?2";
+            if connection.prepare_cached(sql)?.execute(parameters)? > 0 {
+                return Ok(());
+            }
+            dismiss_refusals(connection, *link, &record.submission.document)?;
+            execute_statement(connection, "INSERT INTO outbox VALUES (?, ?, ?)", parameters)
+        }
+        Write::Outbox { link, position, record: None } => execute_statement(
+            connection,
+            "DELETE FROM outbox WHERE link = ? AND position = ?",
+            params![link.0, *position as i64],
+        ),
+        Write::Lift(lift_id, Some(record)) => {
+            execute_statement(connection, "REPLACE INTO lifts VALUES (?, ?)", params![lift_id.0, wire::encode(record)])
+        }
+        Write::Lift(lift_id, None) => execute_statement(connection, "DELETE FROM lifts WHERE lift_id = ?", [lift_id.0]),
+        Write::Refusal(refusal) => {
+            let sql = "INSERT INTO refusals VALUES
+                       (1 + ifnull(max((SELECT max(id) FROM refusals), -(SELECT min(id) FROM refusals)), 0), ?, ?)";
+            let identity = encode_identity(refusal.link, &refusal.document);
+            execute_statement(connection, sql, params![wire::encode(refusal), identity])
+        }
+        // The row stays under its negated id, so that the change feed keeps it and no later refusal reuses the id.
+        Write::DismissRefusal(id) => {
+            execute_statement(connection, "UPDATE refusals SET id = -id, identity = NULL WHERE id = ?", [id])
+        }
+        Write::RestoredMode(mode) => execute_statement(
+            connection,
+            "REPLACE INTO records VALUES (?, ?, ?)",
+            params![RESTORED_MODE_KEY, i64::MAX, wire::encode(mode)],
+        ),
+        Write::Record(record) => {
+            let sql = "INSERT INTO records VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET stamp = max(?2, stamp + 1), value = ?3";
+            execute_statement(connection, sql, params![record.key, record.stamp.0, record.value])
+        }
+        Write::MergeRecord(record) => {
+            let sql = "INSERT INTO records VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET stamp = ?2, value = ?3 WHERE stamp < ?2";
+            execute_statement(connection, sql, params![record.key, record.stamp.0, record.value])
+        }
+        Write::DeleteRecords(keys) => {
+            execute_statement(connection, "DELETE FROM records WHERE key >= ? AND key < ?", [&keys.start, &keys.end])
+        }
+        Write::Split(split) => execute_statement(
+            connection,
+            "REPLACE INTO splits VALUES (?, ?)",
+            params![split.lift_id.0, wire::encode(split)],
+        ),
+    }
+}
+
+/// Dismisses the refusals of the number of `document`, which is queued again.
+pub(super) fn dismiss_refusals(connection: &Connection, link: LinkId, document: &Document) -> rusqlite::Result<()> {
+    let sql = "UPDATE refusals SET id = -id, identity = NULL WHERE identity = ?";
+    execute_statement(connection, sql, [encode_identity(link, document)])
+}
+
+/// Indexes the number of `key` for [`Archive::list_spellings`](sinbrook_protocol::storage::Archive::list_spellings).
+pub(super) fn insert_spelling(connection: &Connection, link: LinkId, key: &DocumentKey) -> rusqlite::Result<()> {
+    let Some(spelling_key) = key.get_spelling_key().filter(|other| other != key) else { return Ok(()) };
+    let parameters = params![link.0, get_namespace(key.issuer, key.kind), spelling_key.number, key.number];
+    execute_statement(connection, "INSERT OR IGNORE INTO spellings VALUES (?, ?, ?, ?)", parameters)
+}
+
+fn insert_entry(connection: &Connection, link: LinkId, stored: &StoredEntry) -> rusqlite::Result<()> {
+    let key = get_entry_key(link, stored.sequence);
+    execute_statement(connection, "INSERT INTO entries VALUES (?, ?)", params![key, wire::encode(stored)])?;
+    let Operation::Document(document) = &stored.entry.operation else { return Ok(()) };
+    document.get_index_keys(stored.entry.get_author()).try_for_each(|key| {
+        insert_spelling(connection, link, &key)?;
+        let parameters = params![link.0, get_namespace(key.issuer, key.kind), key.number, stored.sequence as i64];
+        execute_statement(connection, "INSERT INTO documents VALUES (?, ?, ?, ?)", parameters)
+    })
+}

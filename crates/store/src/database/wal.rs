@@ -1,0 +1,73 @@
+//! Direct access to SQLite's write-ahead log, to make a commit's sync cheap.
+//!
+//! The bundled SQLite calls `fsync`, which also commits the file's modification time to the filesystem's journal.
+//! `fdatasync` on blocks that are already written needs no such commit. SQLite takes no POSIX lock on the WAL, so
+//! closing a second descriptor of it releases none. That does not hold for the database and its `-shm` file.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use sinbrook_platform::files::build_private_options;
+
+use super::paths::get_wal_path;
+
+const PREALLOCATED_BYTES: u64 = 1 << 20;
+
+/// The page cache sizes its units by the write that creates them, and small units are cheaper to write back.
+const ZEROS: [u8; 16_384] = [0; 16_384];
+
+/// A descriptor of the WAL beside SQLite's own.
+pub(super) struct Wal(File);
+
+impl Wal {
+    /// Opens the WAL of the ledger in `data_directory`.
+    pub(super) fn open(data_directory: &Path) -> io::Result<Option<Self>> {
+        Ok(open_if_present(&get_wal_path(data_directory))?.map(Self))
+    }
+
+    /// Opens the WAL and extends it to its usual size. Only the writer may call it, between transactions.
+    ///
+    /// Recovery stops at the first invalid frame, so it ignores the zeros.
+    pub(super) fn open_preallocated(data_directory: &Path) -> io::Result<Self> {
+        preallocate_file(&get_wal_path(data_directory), PREALLOCATED_BYTES).map(Self)
+    }
+
+    /// Writes the WAL of a previous run again, and syncs it. It must precede the first transaction.
+    ///
+    /// After a failed sync, Linux keeps the unwritten pages in its cache as if they were written. Recovery would stop at
+    /// them after a power loss, and so lose every later commit.
+    pub(super) fn rewrite(data_directory: &Path) -> io::Result<()> {
+        let Some(mut source) = open_if_present(&get_wal_path(data_directory))? else { return Ok(()) };
+        let target = File::options().write(true).open(get_wal_path(data_directory))?;
+        let (mut buffer, mut offset) = (ZEROS, 0);
+        while let byte_count @ 1.. = source.read(&mut buffer)? {
+            target.write_all_at(&buffer[..byte_count], offset)?;
+            offset += byte_count as u64;
+        }
+        target.sync_data()
+    }
+
+    /// Makes every finished commit durable.
+    pub(super) fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}
+
+/// Opens an auxiliary file of the ledger for reading. A restored ledger has none until its node starts.
+pub(super) fn open_if_present(path: &Path) -> io::Result<Option<File>> {
+    match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Appends zeros up to `byte_count`. `fallocate` would not do: the first write to each of its blocks changes metadata.
+pub(super) fn preallocate_file(path: &Path, byte_count: u64) -> io::Result<File> {
+    let mut file = build_private_options().append(true).open(path)?;
+    for _ in (file.metadata()?.len()..byte_count).step_by(ZEROS.len()) {
+        file.write_all(&ZEROS)?;
+    }
+    Ok(file)
+}

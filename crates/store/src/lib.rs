@@ -1,0 +1,13 @@
+//! A firm's data directory: the ledger database, the settings, the keys and their backups.
+
+pub mod address;
+pub mod backup;
+pub mod clearing;
+pub mod config;
+pub mod contacts;
+pub mod database;
+pub mod initialization;
+pub mod peer_list;
+pub mod phrase;
+pub mod restore;
+pub mod transfer_archive;

@@ -1,0 +1,209 @@
+//! Restores a backup into a directory that has no ledger.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+
+use rusqlite::Connection;
+use sinbrook_platform::files::{
+    attach_path, create_private_directory, read_text_file, remove_temporary_files, write_private_file,
+};
+use sinbrook_protocol::recovery::RESTORE_KEY;
+use sinbrook_protocol::{Identity, PublicKey, Signer};
+use sinbrook_reports::create_books;
+use tempfile::NamedTempFile;
+
+use crate::backup::{BackupError, open_backup, persist_file, remove_checksum};
+use crate::config::{
+    CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, generate_bound_token, is_bound_token, parse_identity,
+    set_tokens,
+};
+use crate::database::{self, LEDGER_FILE_NAME, StoreError};
+use crate::phrase::RecoveryPhrase;
+use crate::transfer_archive::{move_corrupt_transfers, restore_transfers};
+
+/// The result of a restore.
+pub struct Restoration {
+    /// The node's settings.
+    pub config: Config,
+    /// One sentence for each value that the directory does not get from the backup.
+    pub notes: Vec<String>,
+}
+
+/// Restores the backup at `path` into `data_directory`. The directory keeps its settings, and the later of the two keys.
+/// An encrypted backup needs `phrase`, unless the directory has its key.
+///
+/// The ledger comes last. Without it the directory is one that has lost its ledger, and a repeat completes it.
+pub fn restore_backup(
+    path: &Path,
+    data_directory: &Path,
+    phrase: Option<RecoveryPhrase>,
+) -> Result<Restoration, BackupError> {
+    let backup = File::open(path).map_err(attach_path(path))?;
+    create_private_directory(data_directory)?;
+    let _lock = database::lock_directory(data_directory)?;
+    let (ledger_path, wal_path) = (data_directory.join(LEDGER_FILE_NAME), database::get_wal_path(data_directory));
+    if database::has_ledger(data_directory) {
+        return Err(BackupError::LedgerExists(ledger_path));
+    } else if wal_path.exists() {
+        return Err(BackupError::LedgerExists(wal_path));
+    }
+    remove_temporary_files(data_directory);
+    let mut ledger = NamedTempFile::new_in(data_directory).map_err(attach_path(data_directory))?;
+    let mut phrases =
+        RecoveryPhrase::list_phrases(&fs::read_to_string(data_directory.join(IDENTITY_FILE_NAME)).unwrap_or_default());
+    phrases.extend(phrase);
+    io::copy(&mut open_backup(&backup, &phrases)?, &mut ledger).map_err(|error| match error.kind() {
+        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => BackupError::Damaged(error.to_string()),
+        _ => attach_path(path)(error).into(),
+    })?;
+    let BackupFiles { key_text, identity, config_text, config } = unpack_backup(&ledger)?;
+    let key_order = compare_keys(&identity, data_directory)?;
+    let mut notes = Vec::new();
+    let new_config_text = choose_settings(data_directory, &identity, (&config, &config_text), key_order, &mut notes)?;
+    let own_config = Config::parse(&new_config_text)
+        .map_err(|message| ConfigError::Invalid { path: data_directory.join(CONFIG_FILE_NAME), message })?;
+
+    // The ledger of a new firm would keep the node from starting in restored mode.
+    if ledger_path.exists() {
+        fs::remove_file(&ledger_path).map_err(attach_path(&ledger_path))?;
+    }
+    // The tokens precede the key, so that an old token is never valid with a newer key.
+    if Config::load(data_directory).ok().as_ref() != Some(&own_config) {
+        write_private_file(data_directory, CONFIG_FILE_NAME, &new_config_text)?;
+    }
+    match key_order {
+        KeyOrder::NoOwnKey | KeyOrder::BackupIsNewer => {
+            write_private_file(data_directory, IDENTITY_FILE_NAME, &key_text)?
+        }
+        KeyOrder::OwnIsNewer(_) => notes.push(format!(
+            "The directory keeps its {IDENTITY_FILE_NAME}, which replaces the backup's key {}.",
+            identity.get_signing_key()
+        )),
+        KeyOrder::Same => {}
+    }
+    if let Some(path) = move_corrupt_transfers(data_directory)? {
+        notes.push(format!("The directory's transfers are corrupt, and were moved to {}.", path.display()));
+    }
+    restore_transfers(ledger.path(), data_directory)?;
+    create_books(data_directory).map_err(attach_path(data_directory))?;
+    persist_file(ledger, data_directory, &ledger_path)?;
+    Ok(Restoration { config: own_config, notes })
+}
+
+/// What a backup has besides the ledger.
+struct BackupFiles {
+    key_text: String,
+    identity: Identity,
+    config_text: String,
+    config: Config,
+}
+
+/// Checks the copy of a backup in `file`, and turns it into the ledger of a restored node.
+fn unpack_backup(file: &NamedTempFile) -> Result<BackupFiles, BackupError> {
+    let describe_damage = |error| match error {
+        StoreError::NewerFormat(_) => error.into(),
+        StoreError::NotLedger(_) => BackupError::Damaged("it has no ledger".into()),
+        error => BackupError::Damaged(error.to_string()),
+    };
+    let has_checksum = remove_checksum(file)?;
+    let mut files = extract_files(file.path()).map_err(describe_damage)?;
+    let mut take_file = |name| files.remove(name).ok_or_else(|| BackupError::Damaged(format!("it has no {name}")));
+    let (key_text, config_text) = (take_file(IDENTITY_FILE_NAME)?, take_file(CONFIG_FILE_NAME)?);
+    let identity = parse_identity(&key_text).ok_or_else(|| BackupError::Damaged("its key is malformed".into()))?;
+    let config = toml::from_str(&config_text).map_err(|error| BackupError::Damaged(error.to_string()))?;
+    if !has_checksum {
+        database::verify_logs(file.path(), identity.get_public_key()).map_err(describe_damage)?;
+    }
+    Ok(BackupFiles { key_text, identity, config_text, config })
+}
+
+/// Returns the text of the directory's next `config.toml`. It has new tokens if the backup is restored elsewhere, because
+/// the previous host knows the backup's, or if the directory's may be those of a replaced key.
+fn choose_settings(
+    data_directory: &Path,
+    identity: &Identity,
+    (config, config_text): (&Config, &str),
+    key_order: KeyOrder,
+    notes: &mut Vec<String>,
+) -> Result<String, BackupError> {
+    let has_config = data_directory.join(CONFIG_FILE_NAME).exists();
+    let mut document = match has_config {
+        true => Config::read_document(data_directory)?,
+        false => config_text.parse().expect("the text has been parsed as settings"),
+    };
+    let signing_key = if let KeyOrder::OwnIsNewer(key) = key_order { key } else { identity.get_signing_key() };
+    let tokens = ["api_token", "read_only_api_token"].map(|name| document.get(name).and_then(toml_edit::Item::as_str));
+    let has_backup_token = tokens[0] == Some(&config.api_token) || tokens[1] == Some(&config.read_only_api_token);
+    // A replacement writes both tokens, so the owner has set the other one later.
+    let has_bound_token = tokens.into_iter().flatten().any(|token| is_bound_token(token, signing_key));
+    let are_tokens_current = has_bound_token
+        || signing_key == identity.get_public_key()
+        || (has_backup_token && signing_key == identity.get_signing_key());
+    if !has_config || !are_tokens_current {
+        set_tokens(&mut document, &generate_bound_token(signing_key), &generate_bound_token(signing_key));
+        notes.push(format!("{CONFIG_FILE_NAME} has new API tokens. Give them to the programs that use the API."));
+    } else if Config::load(data_directory).is_ok_and(|own_config| own_config != *config) {
+        notes.push(format!("The directory keeps its {CONFIG_FILE_NAME}, which differs from that of the backup."));
+    }
+    Ok(document.to_string())
+}
+
+/// How the key of a backup relates to that of a data directory.
+#[derive(Clone, Copy, PartialEq)]
+enum KeyOrder {
+    NoOwnKey,
+    Same,
+    BackupIsNewer,
+    /// The value is the current key of the directory.
+    OwnIsNewer(PublicKey),
+}
+
+/// Compares `identity`, the key of a backup, with that of `data_directory`.
+fn compare_keys(identity: &Identity, data_directory: &Path) -> Result<KeyOrder, BackupError> {
+    let key_path = data_directory.join(IDENTITY_FILE_NAME);
+    if !key_path.exists() {
+        return Ok(KeyOrder::NoOwnKey);
+    }
+    let is_same_firm = |own: &Identity| own.get_public_key() == identity.get_public_key();
+    let Some(own) = parse_identity(&read_text_file(&key_path)?).filter(is_same_firm) else {
+        return Err(BackupError::OtherIdentity(key_path));
+    };
+    if own.get_signing_key() == identity.get_signing_key() {
+        Ok(KeyOrder::Same)
+    } else if has_replaced_key(identity, own.get_signing_key()) {
+        Ok(KeyOrder::BackupIsNewer)
+    } else if has_replaced_key(&own, identity.get_signing_key()) {
+        Ok(KeyOrder::OwnIsNewer(own.get_signing_key()))
+    } else {
+        Err(BackupError::UnorderedKeys { path: key_path, keys: [&own, identity].map(Signer::get_signing_key) })
+    }
+}
+
+/// Returns whether `key` is known to precede the current key of `identity`.
+fn has_replaced_key(identity: &Identity, key: PublicKey) -> bool {
+    let replaced_keys = identity.get_replaced_keys().iter().map(Signer::get_signing_key);
+    key != identity.get_signing_key() && replaced_keys.chain([identity.get_public_key()]).any(|other| other == key)
+}
+
+/// Checks the database at `path`, and returns the files that it has by name. Those of earlier releases become records.
+///
+/// An invitation that was unused at the backup may have been used or revoked since, and an acceptance may have ended. So
+/// only the recovery record brings them back.
+fn extract_files(path: &Path) -> Result<BTreeMap<String, String>, StoreError> {
+    let connection = Connection::open(path)?;
+    database::check_ledger(&connection, path)?;
+    let mut statement = connection.prepare("SELECT name, content FROM files")?;
+    let files: BTreeMap<String, String> = statement.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
+    connection
+        .execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA secure_delete = ON; BEGIN")?;
+    database::import_backup(&connection, |name| files.get(name).cloned())?;
+    connection.execute_batch(&format!(
+        "DROP TABLE files;
+         DELETE FROM records WHERE value IS NOT NULL AND (key GLOB 'settings/contacts/acceptances/*'
+             OR (key GLOB 'settings/contacts/invitations/*' AND CAST(value AS TEXT) ->> 'accepted_by' IS NULL));
+         REPLACE INTO records VALUES ('{RESTORE_KEY}', 0, x''); COMMIT"
+    ))?;
+    Ok(files)
+}
