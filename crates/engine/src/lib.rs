@@ -1,9 +1,9 @@
 //! Drives the protocol core with real sockets, clocks and disks.
 
-pub mod contact_book;
 pub mod event_loop;
 pub mod invitation;
 pub mod listener;
 pub mod peer;
 pub mod profile;
+pub mod settings_store;
 pub mod transport;

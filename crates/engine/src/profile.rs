@@ -80,7 +80,7 @@ pub async fn announce_profile(engine: EngineHandle, profile: Profile, has_replac
             list_outdated_links(node, &counted_profile).next().is_none()
                 && (!has_replaced_key || node.iter_links().all(|link| node.get_trustline(link).has_caught_up))
         };
-        if engine.look_up(is_done).await {
+        if engine.read_uncommitted(is_done).await {
             return;
         }
         tokio::time::sleep(RETRY_DELAY).await;

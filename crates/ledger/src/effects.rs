@@ -102,7 +102,7 @@ pub trait Effects {
     fn write_refusal(&mut self, refusal: Refusal);
     /// Looks up a document among all entries that were written, durable or not.
     fn find_document(&self, link: LinkId, key: &DocumentKey) -> Option<DocumentRecord>;
-    /// Does the same for [`Archive::list_spellings`](crate::Archive::list_spellings).
+    /// Does the same for [`StorageReader::list_spellings`](crate::Archive::list_spellings).
     fn list_spellings(&self, link: LinkId, key: &DocumentKey) -> Vec<String>;
     /// Reads up to `limit` durable entries.
     fn read_entries(&self, link: LinkId, first_sequence: u64, limit: usize) -> Vec<StoredEntry>;

@@ -57,6 +57,6 @@ pub use state::{
     Rejection, Reservation, TrustlineState,
 };
 pub use statement::{MAX_STATEMENT_ROWS, OmittedRows, Statement, StatementHeader, StatementRow};
-pub use storage::{Archive, OutboxRecord, Record, Refusal, StoredEntry, TrustlineRecord, UncoveredAnnouncement};
+pub use storage::{OutboxRecord, Record, Refusal, StorageReader, StoredEntry, TrustlineRecord, UncoveredAnnouncement};
 pub use submission::{DocumentState, RequestId, Submission, SubmitError, SubmitOptions};
 pub use time::{Date, Time};

@@ -29,7 +29,7 @@ impl StoredEntry {
         Head { entry_count: self.sequence, hash: self.hash }
     }
 
-    /// Returns what [`Archive::find_document`] yields for this entry, under each of its keys.
+    /// Returns what [`StorageReader::find_document`] yields for this entry, under each of its keys.
     pub fn get_index_items(&self) -> impl Iterator<Item = (DocumentKey, DocumentRecord)> {
         self.entry.get_index_items(self.sequence, self.is_held)
     }
@@ -140,7 +140,7 @@ pub struct Record {
 /// Read access to history. It must reflect every batch that was reported as done, and may reflect the one in flight.
 ///
 /// The methods return no error: an implementation that cannot read must stop the process, like a failed sync.
-pub trait Archive: Send {
+pub trait StorageReader: Send {
     /// Returns the document that is indexed under `key` on `link`.
     fn find_document(&self, link: LinkId, key: &DocumentKey) -> Option<DocumentRecord>;
     /// Returns the numbers on `link` whose [`DocumentKey::get_spelling_key`] is `key`. It may include some that no

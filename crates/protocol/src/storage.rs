@@ -2,13 +2,13 @@
 //!
 //! The driver commits each [`WriteBatch`] as one durable transaction, in order, and then calls
 //! [`Node::handle_write_done`](crate::Node::handle_write_done). History stays out of memory: the core reads it
-//! through an [`Archive`].
+//! through an [`StorageReader`].
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-pub use sinbrook_ledger::{Archive, OutboxRecord, Record, Refusal, StoredEntry, TrustlineRecord};
 use sinbrook_ledger::{LiftId, LinkId, RowChanges, Time};
+pub use sinbrook_ledger::{OutboxRecord, Record, Refusal, StorageReader, StoredEntry, TrustlineRecord};
 use sinbrook_lift::{LiftRecord, Split};
 
 /// One change of a store.
@@ -17,7 +17,7 @@ pub enum Write {
     /// Inserts or replaces a trustline. It may follow the first entries of that trustline within a batch.
     Trustline(LinkId, Box<TrustlineRecord>),
     /// Appends an entry, and indexes its document, if any, under each key of [`StoredEntry::get_index_items`] and for
-    /// [`Archive::list_spellings`].
+    /// [`StorageReader::list_spellings`].
     Entry(LinkId, Box<StoredEntry>),
     /// Deletes the entries whose sequence number is above `entry_count`, with their index keys.
     Truncate {

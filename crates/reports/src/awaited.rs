@@ -8,7 +8,7 @@ use super::{LedgerReader, ReportError};
 
 /// One such set-off.
 #[derive(Clone, Copy, Debug)]
-pub struct AwaitedSetOff {
+pub struct PendingSetOff {
     /// The lift.
     pub lift_id: LiftId,
     /// The edge that is open.
@@ -19,7 +19,7 @@ pub struct AwaitedSetOff {
     pub deadline: Time,
 }
 
-impl AwaitedSetOff {
+impl PendingSetOff {
     /// Returns the split that it is while the peer stays away.
     pub fn to_split(self) -> Split {
         let [upstream, downstream] = [Direction::Upstream, Direction::Downstream]
@@ -29,14 +29,14 @@ impl AwaitedSetOff {
 }
 
 /// Returns those of `ledger`, earliest deadline first.
-pub fn list_awaited_set_offs(ledger: &dyn LedgerReader) -> Result<Vec<AwaitedSetOff>, ReportError> {
+pub fn list_awaited_set_offs(ledger: &dyn LedgerReader) -> Result<Vec<PendingSetOff>, ReportError> {
     let edges = ledger.read_awaited_edges()?;
     let list_ranges = |(_, AwaitedEdge { committed, .. }): &(_, AwaitedEdge)| {
         [committed.reserve_sequence, committed.settle_sequence].map(|sequence| (committed.link, sequence..=sequence))
     };
     let entries = ledger.read_entry_ranges(edges.iter().flat_map(list_ranges).collect())?;
     let mut set_offs: Vec<_> = (edges.into_iter().zip(entries.as_chunks().0))
-        .map(|((lift_id, edge), [reserve, settle])| AwaitedSetOff {
+        .map(|((lift_id, edge), [reserve, settle])| PendingSetOff {
             lift_id,
             edge,
             settled_at: settle.entry.booked_at,

@@ -44,7 +44,7 @@ pub use error::ReportError;
 use error::add_amounts;
 pub use firms::FirmHistory;
 pub use ledger_reader::LedgerReader;
-pub use link_status::{Absence, LinkStatus};
+pub use link_status::{LinkStatus, PeerOutage};
 pub use period::Period;
 pub use projection::{Projection, create_books};
 pub use search::Search;

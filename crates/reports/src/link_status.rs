@@ -22,7 +22,7 @@ pub struct LinkStatus {
     /// The current connection has found both logs equal.
     pub is_synced: bool,
     /// Set while there is no connection.
-    pub absence: Option<Absence>,
+    pub absence: Option<PeerOutage>,
     /// The `host:port` of the relay that carries the connection, if neither firm has another.
     pub only_relay: Option<String>,
     /// The log has every entry that the node is known to have had in an earlier run.
@@ -57,7 +57,7 @@ pub struct LinkStatus {
 
 /// Since when and why a peer is not connected.
 #[derive(Clone)]
-pub struct Absence {
+pub struct PeerOutage {
     /// The end of the last connection.
     pub since: Timestamp,
     /// The cause, as a clause.

@@ -35,7 +35,7 @@ pub struct BackupStatus {
 pub(crate) async fn follow_backup_schedule(state: AppState, directory: PathBuf) {
     loop {
         // The backups of a node that has lost data must not push out those that have it.
-        let is_restored = state.engine.look_up(Node::is_restored).await;
+        let is_restored = state.engine.read_uncommitted(Node::is_restored).await;
         let (data_directory, directory, key) =
             (state.data_directory.clone(), directory.clone(), state.identity.get_public_key());
         let update = move || {

@@ -13,11 +13,11 @@ use rustix::process::{
     Resource, Rlimit, Signal, getpriority_process, getrlimit, set_parent_process_death_signal, setpriority_process,
     setrlimit,
 };
-use sinbrook_engine::contact_book::ContactBook;
 use sinbrook_engine::event_loop::{Engine, EngineError, ThreadPriority};
 use sinbrook_engine::invitation::Invitations;
 use sinbrook_engine::peer::{self, Endpoint, Relay};
 use sinbrook_engine::profile::announce_profile;
+use sinbrook_engine::settings_store::SettingsStore;
 use sinbrook_engine::transport::PeerTable;
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_platform::descriptors::{MIN_FILE_LIMIT, get_file_limit};
@@ -26,8 +26,8 @@ use sinbrook_protocol::{Node, Signer};
 use sinbrook_service::recovery::build_recovery_options;
 use sinbrook_sqlite::temporary_files::set_temporary_directory;
 use sinbrook_store::config::{Config, ConfigError, IDENTITY_FILE_NAME, load_identity};
-use sinbrook_store::contacts::Contacts;
 use sinbrook_store::database::{Store, StoreError, check_conversion, is_ledger_owner, lock_directory};
+use sinbrook_store::local_settings::LocalSettings;
 use sinbrook_store::peer_list::PeerList;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -145,8 +145,8 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     }
     check_conversion(data_directory, read_wall_clock())?;
     let mut store = Store::open_locked(data_directory, directory_lock)?;
-    let (contacts, peer_list) = load_settings(&mut store, &config)?;
-    let schedule = config.get_clearing_schedule(&contacts);
+    let (local_settings, peer_list) = load_settings(&mut store, &config)?;
+    let schedule = config.get_clearing_schedule(&local_settings);
     schedule.hours.map(|_| sinbrook_store::clearing::get_time_zone_name()).transpose().map_err(io::Error::other)?;
     let peer_listener = config.listen_address.map(|address| bind_port("listen_address", address)).transpose()?;
     let api_listener = bind_port("api_address", config.api_address)?;
@@ -172,21 +172,26 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
 
     let currency = config.currency.clone();
     handle.update(|node| node.set_currency(currency)).await;
-    if let Some(currency) = handle.look_up(Node::find_replaced_currency).await {
+    if let Some(currency) = handle.read_uncommitted(Node::find_replaced_currency).await {
         return Err(RunError::OtherCurrency(currency));
     }
 
-    let contacts = ContactBook::new(contacts, handle.clone());
-    handle.apply_restrictions(contacts.clone()).await;
+    let local_settings = SettingsStore::new(local_settings, handle.clone());
+    handle.apply_restrictions(local_settings.clone()).await;
 
-    let invitations =
-        Invitations { own_key: public_key, profile: config.get_profile(), contacts, peers, engine: handle.clone() };
+    let invitations = Invitations {
+        own_key: public_key,
+        profile: config.get_profile(),
+        local_settings,
+        peers,
+        engine: handle.clone(),
+    };
     let endpoint = Arc::new(Endpoint::new(&identity, handle.clone(), invitations, config.relay.then(Relay::default)));
     // An empty log may be a lost one, and a restored one may be old. Either can lack the latest profile.
     let may_lack_entries = |node: &Node| {
         node.is_restored() || node.iter_links().any(|link| node.get_trustline(link).record.state.head.entry_count == 0)
     };
-    let must_catch_up = identity.get_signing_key() != public_key || handle.look_up(may_lack_entries).await;
+    let must_catch_up = identity.get_signing_key() != public_key || handle.read_uncommitted(may_lack_entries).await;
     tokio::spawn(announce_profile(handle.clone(), config.get_profile(), must_catch_up));
     tracing::info!(name = config.name, %public_key, api_url = config.get_api_url(), "the node is running");
     let state = AppState::new(handle.clone(), config, data_directory, identity, endpoint.clone());
@@ -226,14 +231,15 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
 }
 
 /// Reads the settings of `store`, and ends each override of a value that the owner has since edited in `config`.
-fn load_settings(store: &mut Store, config: &Config) -> Result<(Contacts, PeerList), StoreError> {
+fn load_settings(store: &mut Store, config: &Config) -> Result<(LocalSettings, PeerList), StoreError> {
     let reader = store.open_reader()?;
-    let mut contacts = Contacts::read(&reader)?;
-    let has_new_switch = contacts.clearing_switch.take_if(|old| old.configured != config.clearing).is_some();
-    if contacts.clearing_hours.take_if(|old| old.configured != config.clearing_hours).is_some() || has_new_switch {
-        contacts.save(store)?;
+    let mut local_settings = LocalSettings::read(&reader)?;
+    let has_new_switch = local_settings.clearing_switch.take_if(|old| old.configured != config.clearing).is_some();
+    if local_settings.clearing_hours.take_if(|old| old.configured != config.clearing_hours).is_some() || has_new_switch
+    {
+        local_settings.save(store)?;
     }
-    Ok((contacts, PeerList::read(&reader)?))
+    Ok((local_settings, PeerList::read(&reader)?))
 }
 
 fn watch_stop_signals() -> io::Result<impl Future<Output = ()>> {

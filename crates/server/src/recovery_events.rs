@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use sinbrook_engine::contact_book::ContactWriter;
 use sinbrook_engine::event_loop::RecoveryEvent;
 use sinbrook_engine::profile::announce_profile;
+use sinbrook_engine::settings_store::SettingsWriter;
 use sinbrook_protocol::Node;
 use sinbrook_store::config::ConfigError;
-use sinbrook_store::contacts::Contacts;
 use sinbrook_store::database::Reader;
+use sinbrook_store::local_settings::LocalSettings;
 use sinbrook_store::peer_list::PeerList;
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -37,14 +37,14 @@ pub(crate) async fn follow_recovery(state: AppState, mut events: UnboundedReceiv
 
 async fn reload_settings(state: &AppState) -> Result<(), ConfigError> {
     let (data_directory, peers) = (state.data_directory.clone(), state.peers.clone());
-    let reload = move |writer: &mut ContactWriter| {
-        let read_settings = |reader: Reader| Ok((Contacts::read(&reader)?, PeerList::read(&reader)?));
-        let (contacts, peer_list) = Reader::open(&data_directory)
+    let reload = move |writer: &mut SettingsWriter| {
+        let read_settings = |reader: Reader| Ok((LocalSettings::read(&reader)?, PeerList::read(&reader)?));
+        let (local_settings, peer_list) = Reader::open(&data_directory)
             .and_then(read_settings)
             .map_err(|error| ConfigError::Invalid { path: data_directory.to_path_buf(), message: error.to_string() })?;
-        writer.replace_contacts(contacts);
+        writer.replace_settings(local_settings);
         peers.merge_addresses(peer_list);
         Ok(())
     };
-    state.contacts.run_exclusively(reload).await
+    state.local_settings.run_exclusively(reload).await
 }

@@ -14,11 +14,11 @@ use super::{Service, ServiceError};
 impl Service {
     /// Returns the firm's own settings.
     pub fn get_firm_view(&self) -> FirmView {
-        let contacts = self.contacts.get();
+        let local_settings = self.local_settings.get();
         FirmView {
-            source: contacts.source.unwrap_or_default(),
-            bank_from: contacts.bank_from,
-            bank_posted_through: contacts.bank_posted_through,
+            source: local_settings.source.unwrap_or_default(),
+            bank_from: local_settings.bank_from,
+            bank_posted_through: local_settings.bank_posted_through,
             currency: self.config.currency.clone(),
             today: to_civil_date(read_wall_clock().get_date()),
         }
@@ -31,7 +31,7 @@ impl Service {
 
     /// Does the same for those of the trustlines `ids` that exist, or for all.
     pub(super) async fn read_selected_accounts(&self, ids: Option<BTreeSet<TrustlineId>>) -> Vec<AccountView> {
-        let contacts = self.contacts.get();
+        let local_settings = self.local_settings.get();
         let read_account = move |node: &mut Node, link| {
             // A report calls these documents queued, also those whose own request still waits.
             node.store_documents(link);
@@ -41,7 +41,7 @@ impl Service {
                 id: view.id,
                 side: view.side,
                 peer_name: view.get_peer_name().into(),
-                account_code: contacts.account_codes.get(&view.id).cloned(),
+                account_code: local_settings.account_codes.get(&view.id).cloned(),
                 has_caught_up: view.has_caught_up,
                 ledger_version: view.record.ledger_version,
                 state: view.record.state.clone(),
@@ -61,7 +61,7 @@ impl Service {
     /// Gives the firm's source to the trustlines of `requests` that still have the default, so that no typed invoice
     /// of a new trustline is clearable without it.
     pub(super) async fn adopt_source(&self, requests: &[(usize, &DocumentRequest)]) {
-        if self.contacts.get().source.unwrap_or_default() == Source::Typed {
+        if self.local_settings.get().source.unwrap_or_default() == Source::Typed {
             return;
         }
         let (ids, document) = (

@@ -12,7 +12,7 @@ use sinbrook_protocol::node::DocumentState;
 use sinbrook_reconciliation::payments::{
     BankEffect, BankReport, PlannedDocument, StatementOptions, StatementPlan, build_posted_through, plan_statements,
 };
-use sinbrook_store::contacts::Contacts;
+use sinbrook_store::local_settings::LocalSettings;
 use sinbrook_store::transfer_archive::read_known_rows;
 use utoipa::{IntoParams, ToSchema};
 
@@ -90,11 +90,11 @@ impl Service {
         let links = Vec::from_iter(attestations.iter().map(|(link, _)| *link));
         let results = self.submit_plan(guard, attestations).await?;
         if source == Source::Bank && results.iter().any(Result::is_ok) {
-            let raise_day = move |contacts: &mut Contacts| {
-                contacts.bank_posted_through = contacts.bank_posted_through.max(posted_through);
+            let raise_day = move |local_settings: &mut LocalSettings| {
+                local_settings.bank_posted_through = local_settings.bank_posted_through.max(posted_through);
                 Ok::<_, ServiceError>(())
             };
-            self.contacts.update(raise_day).await?;
+            self.local_settings.update(raise_day).await?;
         }
         let errors = links.into_iter().zip(results).filter_map(|(link, result)| Some((link, result.err()?)));
         warnings.extend(

@@ -5,14 +5,14 @@ use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
 
 use serde_json::json;
-use sinbrook_engine::contact_book::ContactBook;
 use sinbrook_engine::event_loop::EngineHandle;
+use sinbrook_engine::settings_store::SettingsStore;
 use sinbrook_protocol::{PublicKey, Time};
 use sinbrook_reports::exports::{LegacyExports, SetOffExports};
 use sinbrook_reports::{Projection, ReportError, Snapshot, Trustline};
 use sinbrook_store::config::ConfigError;
-use sinbrook_store::contacts::Contacts;
 use sinbrook_store::database::Reader;
+use sinbrook_store::local_settings::LocalSettings;
 
 /// How long commits accumulate before the background task applies them.
 const CATCH_UP_DELAY: Duration = Duration::from_secs(1);
@@ -24,30 +24,30 @@ const LIFT_CATCH_UP_DELAY: Duration = Duration::from_secs(30);
 const BURST_LIFT_COUNT: u64 = 10;
 
 /// The books of a running node.
-pub struct Books {
+pub struct ReportDatabase {
     projection: Projection,
     data_directory: Box<Path>,
     engine: EngineHandle,
-    contacts: Arc<ContactBook>,
+    local_settings: Arc<SettingsStore>,
     /// Held from the snapshot of an export until it is recorded, so that the next export sees that record.
     pub export_lock: Mutex<()>,
     background_start: Once,
 }
 
-impl Books {
+impl ReportDatabase {
     /// Must be called on the runtime.
     pub fn new(
         data_directory: &Path,
         own_key: PublicKey,
         engine: EngineHandle,
-        contacts: Arc<ContactBook>,
+        local_settings: Arc<SettingsStore>,
     ) -> Arc<Self> {
         let projection = Projection::new(data_directory, own_key);
         let books = Arc::new(Self {
             projection,
             data_directory: data_directory.into(),
             engine,
-            contacts,
+            local_settings,
             export_lock: Mutex::new(()),
             background_start: Once::new(),
         });
@@ -66,7 +66,7 @@ impl Books {
         self.start_following();
         let run_once = || {
             let mut snapshot = self.catch_up(ledger)?;
-            Trustline::set_account_codes(&mut snapshot.trustlines, &self.contacts.get().account_codes);
+            Trustline::set_account_codes(&mut snapshot.trustlines, &self.local_settings.get().account_codes);
             query(&snapshot).inspect_err(|error| self.projection.discard_if_damaged(&snapshot, error))
         };
         match run_once() {
@@ -76,9 +76,9 @@ impl Books {
     }
 
     fn catch_up(&self, ledger: &Reader) -> Result<Snapshot, ReportError> {
-        let contacts = self.contacts.get();
-        let write_offs = contacts.write_offs.iter().map(|(id, write_off)| (*id, write_off.written_off_at));
-        let blocks = contacts.peer_keys.iter().filter_map(|(id, keys)| {
+        let local_settings = self.local_settings.get();
+        let write_offs = local_settings.write_offs.iter().map(|(id, write_off)| (*id, write_off.written_off_at));
+        let blocks = local_settings.peer_keys.iter().filter_map(|(id, keys)| {
             let block =
                 keys.block.as_ref().filter(|block| keys.approved_key.is_none_or(|key| key == block.signing_key));
             Some((*id, block?.blocked_at))
@@ -94,39 +94,43 @@ impl Books {
 
     /// Returns the numbered exports of set-offs, unless those of an earlier release must be converted first.
     pub fn find_exports(&self) -> Option<SetOffExports> {
-        let contacts = self.contacts.get();
-        contacts.export_times.is_empty().then(|| SetOffExports(contacts.set_off_exports.values().cloned().collect()))
+        let local_settings = self.local_settings.get();
+        local_settings
+            .export_times
+            .is_empty()
+            .then(|| SetOffExports(local_settings.set_off_exports.values().cloned().collect()))
     }
 
     /// Returns those exports, or the conversion of the earlier ones against the logs of `snapshot`.
     pub fn read_exports(&self, snapshot: &Snapshot) -> Result<SetOffExports, ReportError> {
-        let contacts = self.contacts.get();
+        let local_settings = self.local_settings.get();
         if let Some(exports) = self.find_exports() {
             return Ok(exports);
         }
-        let fields = json!({"export_times": contacts.export_times, "export_closings": contacts.export_closings});
+        let fields =
+            json!({"export_times": local_settings.export_times, "export_closings": local_settings.export_closings});
         serde_json::from_value::<LegacyExports>(fields)?.convert_exports(snapshot)
     }
 
     /// Stores `exports`, which continue those of [`Self::read_exports`].
     pub async fn save_exports(&self, exports: SetOffExports) -> Result<(), ConfigError> {
-        let replace_exports = move |contacts: &mut Contacts| {
-            contacts.set_off_exports = exports.0.into_iter().map(|export| (export.number, export)).collect();
-            (contacts.export_times, contacts.export_closings) = Default::default();
+        let replace_exports = move |local_settings: &mut LocalSettings| {
+            local_settings.set_off_exports = exports.0.into_iter().map(|export| (export.number, export)).collect();
+            (local_settings.export_times, local_settings.export_closings) = Default::default();
             Ok(())
         };
-        self.contacts.update::<_, ConfigError>(replace_exports).await?;
+        self.local_settings.update::<_, ConfigError>(replace_exports).await?;
         self.engine.store_decisions().await;
         Ok(())
     }
 
     fn start_following(self: &Arc<Self>) {
-        self.background_start.call_once(|| drop(tokio::spawn(self.clone().follow_commits())));
+        self.background_start.call_once(|| drop(tokio::spawn(self.clone().run_projection_task())));
     }
 
     /// Keeps any books close to the ledger, so that a read has little to apply.
     /// It sleeps while nothing is committed.
-    async fn follow_commits(self: Arc<Self>) {
+    async fn run_projection_task(self: Arc<Self>) {
         let (mut commits, mut document_commits) = (self.engine.watch_commits(), self.engine.watch_document_commits());
         // The books may be behind from an earlier run.
         commits.mark_changed();
@@ -158,7 +162,9 @@ impl Books {
 
     async fn count_finished_lifts(&self) -> u64 {
         self.engine
-            .look_up(|node| node.get_statistics().committed_lift_count + node.get_statistics().aborted_lift_count)
+            .read_uncommitted(|node| {
+                node.get_statistics().committed_lift_count + node.get_statistics().aborted_lift_count
+            })
             .await
     }
 }

@@ -54,7 +54,7 @@ impl Service {
             let lost_links = BTreeSet::from_iter(links.filter(|link| node.has_lost_disk(*link)));
             (requests, lost_links)
         };
-        let (requests, lost_links) = self.engine.look_up(match_spellings).await;
+        let (requests, lost_links) = self.engine.read_uncommitted(match_spellings).await;
         let (mut views, firm) =
             (self.read_selected_accounts((!names_transfer).then_some(ids)).await, self.get_firm_view());
         views.iter_mut().for_each(|view| drop(view.adopt_source(&firm)));

@@ -153,6 +153,6 @@ impl Service {
             let views = ids.into_iter().filter_map(|id| Some(node.get_trustline(node.find_link(id)?)));
             views.map(|view| (view.id, view.record.state.parties[view.side].terms.accepted_limit)).collect()
         };
-        self.engine.look_up(read_limits).await
+        self.engine.read_uncommitted(read_limits).await
     }
 }

@@ -8,8 +8,8 @@ use sinbrook_formats::import::{ImportError, ParsedFile, RowError};
 use sinbrook_protocol::node::DocumentState;
 use sinbrook_reconciliation::import::{DocumentResult, ImportContext, ImportOptions, ImportReport, plan_import};
 use sinbrook_reports::exports::BookedExports;
-use sinbrook_store::contacts::Contacts;
 use sinbrook_store::database::Reader;
+use sinbrook_store::local_settings::LocalSettings;
 use tokio::runtime::{Builder, Runtime};
 
 use super::{Service, ServiceError};
@@ -62,13 +62,13 @@ impl Service {
         }
         let (service, source) = (self.clone(), plan.summary.source);
         let post_plan = async move {
-            let remember_answers = move |contacts: &mut Contacts| {
-                contacts.confirmed_layouts.extend(confirmations);
-                contacts.has_collection_answer |= has_answer;
-                contacts.source = contacts.source.or((source != old_source).then_some(source));
+            let remember_answers = move |local_settings: &mut LocalSettings| {
+                local_settings.confirmed_layouts.extend(confirmations);
+                local_settings.has_collection_answer |= has_answer;
+                local_settings.source = local_settings.source.or((source != old_source).then_some(source));
                 Ok::<_, ServiceError>(())
             };
-            service.contacts.update(remember_answers).await?;
+            service.local_settings.update(remember_answers).await?;
             let results = service.submit_plan(guard, std::mem::take(&mut plan.documents)).await?;
             if source != old_source {
                 service.follow_source();
@@ -95,14 +95,14 @@ impl Service {
             booked_sequences = accounts.iter().map(|account| (account.id, booked.get_sequence(account.id))).collect();
             booked_export = booked.last_export;
         }
-        let contacts = self.contacts.get();
+        let local_settings = self.local_settings.get();
         Ok(ImportContext {
             firm: self.get_firm_view(),
             accounts,
             names: [&self.config.name].into_iter().chain(&self.config.registration_number).cloned().collect(),
             now: read_wall_clock(),
             has_chosen_source,
-            has_collection_answer: contacts.has_collection_answer,
+            has_collection_answer: local_settings.has_collection_answer,
             booked_export,
             booked_sequences,
         })

@@ -34,9 +34,9 @@ pub use bank::{BankOptions, PostedDay};
 pub use error::{ClosedBy, ErrorCode, ServiceError, explain_refusal};
 pub use links::LinkFinder;
 pub use receipt::{QueueReason, Receipt, RequestEffect, SaveState};
-use sinbrook_engine::contact_book::ContactBook;
 use sinbrook_engine::event_loop::EngineHandle;
 use sinbrook_engine::peer::Endpoint;
+use sinbrook_engine::settings_store::SettingsStore;
 use sinbrook_platform::descriptors::get_file_task_count;
 pub use sinbrook_reconciliation::payments::AccountView;
 use sinbrook_store::config::Config;
@@ -46,7 +46,7 @@ pub use submission::PlanGuard;
 use tokio::sync::{Mutex, Semaphore};
 pub use transfers::{ResolutionRequest, TransferFilter};
 
-use crate::books::Books;
+use crate::books::ReportDatabase;
 
 /// Each query or parse of a file takes a thread, for which the allocator reserves 64 MiB of address space.
 const MAX_BLOCKING_TASKS: usize = 4;
@@ -56,8 +56,8 @@ pub struct Service {
     engine: EngineHandle,
     config: Arc<Config>,
     data_directory: Arc<Path>,
-    contacts: Arc<ContactBook>,
-    books: Arc<Books>,
+    local_settings: Arc<SettingsStore>,
+    books: Arc<ReportDatabase>,
     endpoint: Arc<Endpoint>,
     links: LinkFinder,
     plan_lock: Arc<Mutex<()>>,
@@ -70,7 +70,7 @@ impl Service {
         engine: EngineHandle,
         config: Arc<Config>,
         data_directory: Arc<Path>,
-        books: Arc<Books>,
+        books: Arc<ReportDatabase>,
         endpoint: Arc<Endpoint>,
         links: LinkFinder,
     ) -> Arc<Self> {
@@ -78,7 +78,7 @@ impl Service {
             engine,
             config,
             data_directory,
-            contacts: endpoint.invitations.contacts.clone(),
+            local_settings: endpoint.invitations.local_settings.clone(),
             books,
             endpoint,
             links,

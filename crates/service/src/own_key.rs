@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use sinbrook_engine::contact_book::ContactWriter;
+use sinbrook_engine::settings_store::SettingsWriter;
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_platform::files::{FileError, StagedFile, attach_path, read_text_file, write_private_file};
 use sinbrook_protocol::{PublicKey, Signer};
@@ -11,8 +11,8 @@ use sinbrook_store::config::{
     CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, LOST_KEY_PREFIX, generate_bound_token,
     generate_key_line, load_identity, parse_identity, set_tokens,
 };
-use sinbrook_store::contacts::Contacts;
 use sinbrook_store::database::{self, LEDGER_FILE_NAME, Store, StoreError, has_node_data};
+use sinbrook_store::local_settings::LocalSettings;
 use sinbrook_store::phrase::RecoveryPhrase;
 use utoipa::ToSchema;
 
@@ -22,7 +22,7 @@ const MAX_REPLACED_KEYS: usize = 30;
 /// Why the key is not replaced.
 #[derive(Debug, thiserror::Error)]
 pub enum ReplaceKeyError {
-    /// The settings, the key or the contacts cannot be read.
+    /// The settings, the key or the local settings cannot be read.
     #[error(transparent)]
     Config(#[from] ConfigError),
     /// A file cannot be written.
@@ -73,9 +73,9 @@ pub fn replace_key_offline(data_directory: &Path, lost_key: Option<PublicKey>) -
         let mut store = Store::open_locked(data_directory, lock.try_clone().map_err(StoreError::Io)?)?;
         let reader = store.open_reader()?;
         let key_text = build_key_text(data_directory, lost_key, reader.is_restored()?)?;
-        let mut contacts = Contacts::read(&reader)?;
-        contacts.remove_unused_invitations();
-        contacts.save(&mut store)?;
+        let mut local_settings = LocalSettings::read(&reader)?;
+        local_settings.remove_unused_invitations();
+        local_settings.save(&mut store)?;
         key_text
     } else {
         let path = data_directory.join(LEDGER_FILE_NAME);
@@ -98,8 +98,9 @@ pub fn read_phrase_offline(data_directory: &Path) -> Result<Option<RecoveryPhras
     };
     let phrase = RecoveryPhrase::load(data_directory)?;
     // A ledger of an earlier format stays as it is, because its release may run again.
-    if let Ok(contacts @ Contacts { needs_phrase: true, .. }) = Contacts::load(data_directory) {
-        Contacts { needs_phrase: false, ..contacts }.save(&mut Store::open_locked(data_directory, lock?)?)?;
+    if let Ok(local_settings @ LocalSettings { needs_phrase: true, .. }) = LocalSettings::load(data_directory) {
+        LocalSettings { needs_phrase: false, ..local_settings }
+            .save(&mut Store::open_locked(data_directory, lock?)?)?;
     }
     Ok(Some(phrase))
 }
@@ -107,12 +108,12 @@ pub fn read_phrase_offline(data_directory: &Path) -> Result<Option<RecoveryPhras
 /// Replaces the key of the running node in `data_directory`, which must restart if its files have changed.
 pub fn replace_key_online(
     data_directory: &Path,
-    writer: &mut ContactWriter,
+    writer: &mut SettingsWriter,
     is_restored: bool,
 ) -> Result<NewKey, ReplaceKeyError> {
     let key_text = build_key_text(data_directory, None, is_restored)?;
-    writer.apply_change(|contacts| {
-        contacts.remove_unused_invitations();
+    writer.apply_change(|local_settings| {
+        local_settings.remove_unused_invitations();
         Ok::<_, ConfigError>(())
     })?;
     write_new_secrets(data_directory, &key_text)

@@ -12,7 +12,7 @@ use sinbrook_protocol::ledger::{
 use sinbrook_protocol::node::TrustlineView;
 use sinbrook_protocol::{LinkId, Node, TrustlineId};
 use sinbrook_reconciliation::payments::Transfer;
-use sinbrook_store::contacts::Contacts;
+use sinbrook_store::local_settings::LocalSettings;
 use utoipa::ToSchema;
 
 use super::transfers::{TransferFilter, TransferState};
@@ -75,21 +75,21 @@ impl Service {
             };
             node.iter_links().map(|link| read_account(node.get_trustline(link))).collect()
         };
-        let accounts = self.engine.look_up(read_accounts).await;
+        let accounts = self.engine.read_uncommitted(read_accounts).await;
         let latest = accounts.iter().filter(|(source, ..)| *source != Source::Typed).max_by_key(|(_, day, _)| *day);
-        if let Some(&(source, day, _)) = latest.filter(|_| self.contacts.get().source.is_none()) {
-            let store_source = move |contacts: &mut Contacts| {
-                (contacts.source, contacts.bank_posted_through) =
+        if let Some(&(source, day, _)) = latest.filter(|_| self.local_settings.get().source.is_none()) {
+            let store_source = move |local_settings: &mut LocalSettings| {
+                (local_settings.source, local_settings.bank_posted_through) =
                     (Some(source), day.filter(|_| source == Source::Bank));
                 Ok::<_, ServiceError>(())
             };
-            self.contacts.update(store_source).await?;
+            self.local_settings.update(store_source).await?;
             self.follow_source();
         }
         let firm = self.get_firm_view();
         Ok(SourceStatus {
             source: firm.source,
-            is_chosen: self.contacts.get().source.is_some(),
+            is_chosen: self.local_settings.get().source.is_some(),
             from: firm.bank_from.filter(|_| firm.source == Source::Bank),
             posted_through: accounts.iter().filter_map(|(_, day, _)| *day).max(),
             old_peer_count: accounts.iter().filter(|(.., ledger_version)| *ledger_version < 7).count(),
@@ -108,13 +108,14 @@ impl Service {
         if let Some(day) = bank_from.and_then(|day| day.yesterday().ok()).filter(|_| status.source == Source::Typed) {
             self.ask_about_unbooked_credits(self.read_accounts().await, day).await?;
         }
-        let store_source = move |contacts: &mut Contacts| {
-            if (contacts.source, contacts.bank_from) != (Some(source), bank_from) {
-                (contacts.source, contacts.bank_from, contacts.bank_posted_through) = (Some(source), bank_from, None);
+        let store_source = move |local_settings: &mut LocalSettings| {
+            if (local_settings.source, local_settings.bank_from) != (Some(source), bank_from) {
+                (local_settings.source, local_settings.bank_from, local_settings.bank_posted_through) =
+                    (Some(source), bank_from, None);
             }
             Ok::<_, ServiceError>(())
         };
-        self.contacts.update(store_source).await?;
+        self.local_settings.update(store_source).await?;
         let document = Document { number: format_unique_number("source"), ..self.get_firm_view().build_source() };
         let mut accounts = self.read_accounts().await;
         // A queued statement would make the source books.
@@ -158,8 +159,12 @@ impl Service {
                 let firm = service.get_firm_view();
                 let list_links =
                     |node: &Node| Vec::from_iter(node.iter_links().filter(|link| lacks_source(node, *link)));
-                let links =
-                    service.engine.look_up(list_links).await.into_iter().filter(|_| firm.source != Source::Typed);
+                let links = service
+                    .engine
+                    .read_uncommitted(list_links)
+                    .await
+                    .into_iter()
+                    .filter(|_| firm.source != Source::Typed);
                 let document = Document { number: format_unique_number("source"), ..firm.build_source() };
                 service.submit_plan(guard, Vec::from_iter(links.map(|link| (link, document.clone())))).await.ok();
                 tokio::time::sleep(SOURCE_CHECK_INTERVAL).await;
@@ -183,7 +188,7 @@ impl Service {
             )));
         }
         let (link, prefix) = (
-            self.engine.look_up(move |node| links.find_body_link(node, trustline_id)).await?,
+            self.engine.read_uncommitted(move |node| links.find_body_link(node, trustline_id)).await?,
             format_unique_number("exclude"),
         );
         let build_documents = move |node: &Node| {

@@ -56,7 +56,7 @@ impl Service {
             let mut take_result = || results.next().expect("each document has a result");
             submitted.into_iter().map(|item| Ok(item?.build_receipt(node, take_result())?)).collect()
         };
-        self.engine.look_up(build_receipts).await
+        self.engine.read_uncommitted(build_receipts).await
     }
 
     /// Waits until no other plan is between its first read and its submission.

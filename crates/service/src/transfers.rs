@@ -200,7 +200,7 @@ impl Service {
                         .filter_map(|id| node.find_link(id))
                         .any(|link| node.get_trustline(link).has_caught_up)
                 };
-                if service.engine.look_up(is_ready).await {
+                if service.engine.read_uncommitted(is_ready).await {
                     transfers = service.convert_archived(transfers).await.unwrap_or_default();
                 }
             }

@@ -14,7 +14,7 @@ use sinbrook_protocol::ledger::{
     Document, DocumentBody, Entry, EntryRules, Operation, Origin, Outcome, Settle, Side, SignedHead, TrustlineState,
     Verdict,
 };
-use sinbrook_protocol::storage::{Archive, StoredEntry, TrustlineRecord, Write, WriteBatch};
+use sinbrook_protocol::storage::{StorageReader, StoredEntry, TrustlineRecord, Write, WriteBatch};
 use sinbrook_protocol::{Amount, Digest, LinkId, PublicKey, Signature, Time, TrustlineId};
 use sinbrook_store::database::Store;
 
@@ -101,7 +101,7 @@ fn create_settle(writes: &mut Vec<Write>) -> Operation {
     Operation::Settle(Settle { lift_id, outcome, follower_verdict, consent: Authenticator([1; 16]) })
 }
 
-fn create_invoice(index: u32, link: LinkId, archive: &dyn Archive) -> Operation {
+fn create_invoice(index: u32, link: LinkId, archive: &dyn StorageReader) -> Operation {
     let body = DocumentBody::Invoice { amount: Amount(123_456), issue_date: None, due_date: None };
     let document = Document { number: format!("INV-{index:08}"), body };
     assert!(archive.find_document(link, &document.get_key(Side::Sequencer)).is_none());

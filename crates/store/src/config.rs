@@ -13,7 +13,7 @@ use sinbrook_protocol::{Digest, Identity, PublicKey};
 
 use crate::address::validate_dial_address;
 use crate::clearing::{ClearingHours, ClearingSchedule, Override};
-use crate::contacts::Contacts;
+use crate::local_settings::LocalSettings;
 
 /// The name of the settings file in a data directory.
 pub const CONFIG_FILE_NAME: &str = "config.toml";
@@ -150,11 +150,11 @@ impl Config {
         document.map_err(|error| ConfigError::Invalid { path, message: error.to_string() })
     }
 
-    /// Returns when the node takes part in clearing, with the changes in `contacts`.
-    pub fn get_clearing_schedule(&self, contacts: &Contacts) -> ClearingSchedule {
+    /// Returns when the node takes part in clearing, with the changes in `local_settings`.
+    pub fn get_clearing_schedule(&self, local_settings: &LocalSettings) -> ClearingSchedule {
         ClearingSchedule {
-            is_enabled: Override::select_value(contacts.clearing_switch, self.clearing),
-            hours: Override::select_value(contacts.clearing_hours, self.clearing_hours),
+            is_enabled: Override::select_value(local_settings.clearing_switch, self.clearing),
+            hours: Override::select_value(local_settings.clearing_hours, self.clearing_hours),
         }
     }
 

@@ -11,7 +11,7 @@ use sinbrook_protocol::{LinkId, Node, PublicKey, Time, TrustlineId};
 use tokio::sync::{oneshot, watch};
 
 use super::{Clock, Command, CommitSignals, Engine, ThreadPriority, Timing};
-use crate::contact_book::ContactBook;
+use crate::settings_store::SettingsStore;
 use crate::transport::{Call, Connection, DialTarget, ForwardError};
 
 /// How long the answer to a decision waits for a holder that is connected but silent.
@@ -39,7 +39,7 @@ impl EngineHandle {
     }
 
     /// Returns the result of `inspect` at once. It may rest on unwritten state, so users must not see it.
-    pub async fn look_up<T: Send + 'static>(&self, inspect: impl FnOnce(&Node) -> T + Send + 'static) -> T {
+    pub async fn read_uncommitted<T: Send + 'static>(&self, inspect: impl FnOnce(&Node) -> T + Send + 'static) -> T {
         self.call_engine(|engine| inspect(&engine.node)).await
     }
 
@@ -73,10 +73,12 @@ impl EngineHandle {
         wait_for_reply(barrier).await;
     }
 
-    /// Puts the write-offs and the decisions about keys in `contacts` into effect.
-    pub async fn apply_restrictions(&self, contacts: Arc<ContactBook>) {
-        self.call_engine(move |engine| contacts.get().apply_restrictions(&mut engine.node, engine.clock.read_time()))
-            .await;
+    /// Puts the write-offs and the decisions about keys in `local_settings` into effect.
+    pub async fn apply_restrictions(&self, local_settings: Arc<SettingsStore>) {
+        self.call_engine(move |engine| {
+            local_settings.get().apply_restrictions(&mut engine.node, engine.clock.read_time())
+        })
+        .await;
     }
 
     /// Returns once a [`Reader`](sinbrook_store::database::Reader) sees everything that the node shows now.

@@ -35,7 +35,7 @@ use links::Links;
 use mio::{Events, Poll, Token, Waker};
 use requests::Requests;
 pub use scheduling::ThreadPriority;
-use scheduling::{Boost, SchedulingMonitor};
+use scheduling::{PriorityGuard, SchedulingMonitor};
 use signer::ParallelSigner;
 use sinbrook_platform::random::generate_random_bytes;
 use sinbrook_protocol::node::{DisconnectReason, NodeOptions, Output};
@@ -109,7 +109,7 @@ pub struct Engine {
     /// Set once the engine runs.
     priority: Arc<OnceLock<ThreadPriority>>,
     /// Held from the arrival of a peer's document until the answer has left.
-    boost: Option<Boost>,
+    boost: Option<PriorityGuard>,
     /// The wait for a core before the current turn.
     scheduling_delay: Duration,
     encode_buffer: Vec<u8>,
@@ -311,7 +311,9 @@ impl Engine {
                     tracing::warn!(trustline = %self.node.get_trustline(link).id, "two nodes use the key of {owner}");
                 }
                 Output::Reply(request, result) => self.requests.handle_reply(request, result),
-                Output::Credential(link, head) => self.send_packet(link, &Packet::Control(Control::Credential(head))),
+                Output::SignedHeadProof(link, head) => {
+                    self.send_packet(link, &Packet::Control(Control::SignedHeadProof(head)))
+                }
                 Output::DataLoss(link) => {
                     tracing::warn!(trustline = %self.node.get_trustline(link).id, "the peer has proved that this ledger is an old one");
                     self.recovery_events.send(RecoveryEvent::DataLoss).ok();

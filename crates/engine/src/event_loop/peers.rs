@@ -210,7 +210,7 @@ impl Engine {
             Control::Heartbeat => self.send_packet(link, &Packet::Control(Control::HeartbeatReply)),
             Control::HeartbeatReply => {}
             Control::Call(call) => self.handle_call(link, call),
-            Control::Credential(credential) => {
+            Control::SignedHeadProof(credential) => {
                 self.count_announcement(link)?;
                 self.node.handle_credential(link, credential);
             }

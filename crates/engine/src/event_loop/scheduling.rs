@@ -18,7 +18,7 @@ thread_local! {
     };
 }
 
-/// Raises the priority of one thread while it has a [`Boost`], if the process may do that.
+/// Raises the priority of one thread while it has a [`PriorityGuard`], if the process may do that.
 ///
 /// Linux runs a thread that has just woken before one that has recently computed. Among many nodes, a document would
 /// therefore wait after each of its steps until the host is idle. `journal/invoice-latency.md` has the measurements.
@@ -30,7 +30,7 @@ pub struct ThreadPriority {
 }
 
 /// Raises a thread's priority, or cancels another boost, until it is dropped.
-pub struct Boost {
+pub struct PriorityGuard {
     thread: ThreadPriority,
     change: i32,
 }
@@ -42,16 +42,16 @@ impl ThreadPriority {
     }
 
     /// Raises the priority, from any thread.
-    pub fn start_boost(&self) -> Boost {
+    pub fn start_boost(&self) -> PriorityGuard {
         self.apply_change(1);
-        Boost { thread: self.clone(), change: 1 }
+        PriorityGuard { thread: self.clone(), change: 1 }
     }
 
     /// Cancels one boost of the calling thread, for work that must not take the core from the engine.
-    pub fn suspend_boost() -> Boost {
+    pub fn suspend_boost() -> PriorityGuard {
         let thread = Self::get_current();
         thread.apply_change(-1);
-        Boost { thread, change: -1 }
+        PriorityGuard { thread, change: -1 }
     }
 
     fn apply_change(&self, change: i32) {
@@ -68,7 +68,7 @@ impl ThreadPriority {
     }
 }
 
-impl Drop for Boost {
+impl Drop for PriorityGuard {
     fn drop(&mut self) {
         self.thread.apply_change(-self.change);
     }

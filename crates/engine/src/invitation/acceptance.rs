@@ -6,7 +6,7 @@ use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::ledger::{Profile, SetOffTerms, Terms};
 use sinbrook_protocol::{Amount, LinkId, Node, Time, TrustlineId};
 use sinbrook_store::config::ConfigError;
-use sinbrook_store::contacts::{Acceptance, Contacts, Invitation};
+use sinbrook_store::local_settings::{Acceptance, Invitation, LocalSettings};
 
 use super::{
     InvitationError, Invitations, Opening, REVOKED_REFUSAL, SUPERSEDED_REFUSAL, assign_account_code, check_expiry,
@@ -24,10 +24,10 @@ impl Invitations {
             let message = format!("{name} uses {currency}, but this node uses {}", self.profile.currency);
             return Err(InvitationError::Invalid(message));
         }
-        if self.contacts.get().used_invitations.contains_key(&invitation.get_id()) {
+        if self.local_settings.get().used_invitations.contains_key(&invitation.get_id()) {
             return Err(InvitationError::Used);
         }
-        if self.contacts.get().refused_invitations.contains_key(&invitation.get_id()) {
+        if self.local_settings.get().refused_invitations.contains_key(&invitation.get_id()) {
             return Err(InvitationError::Refused(format!("{name} refused: {REVOKED_REFUSAL}")));
         }
         check_expiry(invitation)
@@ -35,12 +35,13 @@ impl Invitations {
 
     /// As the invited firm, returns the set-off terms that apply once `invitation` is accepted.
     pub async fn predict_set_off(&self, invitation: &Invitation) -> SetOffTerms {
-        let (id, contacts) = (TrustlineId::from_keys(self.own_key, invitation.inviter_key), self.contacts.get());
+        let (id, local_settings) =
+            (TrustlineId::from_keys(self.own_key, invitation.inviter_key), self.local_settings.get());
         let read_terms = move |node: &Node| {
-            let Some(link) = node.find_link(id) else { return contacts.default_set_off };
+            let Some(link) = node.find_link(id) else { return local_settings.default_set_off };
             let view = node.get_trustline(link);
             let peer_terms = view.record.state.parties[view.side.get_opposite()].set_off;
-            find_own_set_off(node, link).unwrap_or(contacts.default_set_off).intersect_terms(peer_terms)
+            find_own_set_off(node, link).unwrap_or(local_settings.default_set_off).intersect_terms(peer_terms)
         };
         self.engine.read(read_terms).await.intersect_terms(invitation.get_set_off_terms())
     }
@@ -69,13 +70,13 @@ impl Invitations {
     async fn check_acceptance(&self, acceptance: &Acceptance) -> Result<(), InvitationError> {
         let Acceptance { invitation, terms, .. } = acceptance;
         self.check_invitation(invitation)?;
-        if !has_acceptance(&self.contacts.get(), invitation)
+        if !has_acceptance(&self.local_settings.get(), invitation)
             && self.is_logged(invitation, invitation.inviter_key, self.own_key).await
         {
             return Err(InvitationError::Used);
         }
         let document =
-            invitation.build_open_document(self.profile.clone(), *terms, self.contacts.get().default_set_off);
+            invitation.build_open_document(self.profile.clone(), *terms, self.local_settings.get().default_set_off);
         document.validate().map_err(|rejection| InvitationError::Invalid(rejection.to_string()))
     }
 
@@ -84,18 +85,18 @@ impl Invitations {
     pub(crate) async fn store_acceptance(&self, acceptance: Acceptance) -> Result<Option<Acceptance>, InvitationError> {
         self.check_acceptance(&acceptance).await?;
         let own_key = self.own_key;
-        let store = move |contacts: &mut Contacts| {
+        let store = move |local_settings: &mut LocalSettings| {
             let owner = TrustlineId::from_keys(own_key, acceptance.invitation.inviter_key);
             if let Some(code) = &acceptance.account_code {
-                contacts.check_account_code(code, Some(owner)).map_err(InvitationError::Invalid)?;
-                contacts.check_promised_code(code, own_key, owner).map_err(InvitationError::Invalid)?;
+                local_settings.check_account_code(code, Some(owner)).map_err(InvitationError::Invalid)?;
+                local_settings.check_promised_code(code, own_key, owner).map_err(InvitationError::Invalid)?;
             }
-            contacts.acceptances.retain(|_, other| check_expiry(&other.invitation).is_ok());
-            let last_created_at = contacts.invitations.values().map(|issued| issued.created_at).max();
+            local_settings.acceptances.retain(|_, other| check_expiry(&other.invitation).is_ok());
+            let last_created_at = local_settings.invitations.values().map(|issued| issued.created_at).max();
             let acceptance = Acceptance { last_created_at: last_created_at.unwrap_or_default(), ..acceptance };
-            Ok(contacts.acceptances.insert(acceptance.invitation.inviter_key, acceptance))
+            Ok(local_settings.acceptances.insert(acceptance.invitation.inviter_key, acceptance))
         };
-        self.contacts.update(store).await
+        self.local_settings.update(store).await
     }
 
     /// As the invited firm, replaces the acceptance of `invitation`, which has had no effect, by the `previous` one.
@@ -106,18 +107,18 @@ impl Invitations {
         previous: Option<Acceptance>,
         is_revoked: bool,
     ) -> Result<(), ConfigError> {
-        let discard = move |contacts: &mut Contacts| {
-            if has_acceptance(contacts, &invitation) {
-                contacts.acceptances.remove(&invitation.inviter_key);
+        let discard = move |local_settings: &mut LocalSettings| {
+            if has_acceptance(local_settings, &invitation) {
+                local_settings.acceptances.remove(&invitation.inviter_key);
                 let previous = previous.filter(|previous| previous.invitation != invitation);
-                contacts.acceptances.extend(previous.map(|previous| (invitation.inviter_key, previous)));
+                local_settings.acceptances.extend(previous.map(|previous| (invitation.inviter_key, previous)));
             }
             if is_revoked {
-                record_expiry(&mut contacts.refused_invitations, &invitation);
+                record_expiry(&mut local_settings.refused_invitations, &invitation);
             }
             Ok(())
         };
-        self.contacts.update(discard).await
+        self.local_settings.update(discard).await
     }
 
     /// As the invited firm, opens this side after the inviter has redeemed `invitation`. `dial_address` is the address
@@ -128,41 +129,42 @@ impl Invitations {
         dial_address: Option<String>,
     ) -> Result<(), InvitationError> {
         let result = self.apply_acceptance(invitation.clone(), dial_address).await;
-        if self.contacts.get().used_invitations.contains_key(&invitation.get_id()) { Ok(()) } else { result }
+        if self.local_settings.get().used_invitations.contains_key(&invitation.get_id()) { Ok(()) } else { result }
     }
 
     async fn apply_acceptance(&self, invitation: Invitation, address: Option<String>) -> Result<(), InvitationError> {
         let peer_key = invitation.inviter_key;
         let (trustline, accepted) = (TrustlineId::from_keys(self.own_key, peer_key), invitation.clone());
-        let supersede = move |contacts: &mut Contacts| {
-            let acceptance = contacts.acceptances.get(&peer_key).filter(|other| other.invitation == accepted).cloned();
+        let supersede = move |local_settings: &mut LocalSettings| {
+            let acceptance =
+                local_settings.acceptances.get(&peer_key).filter(|other| other.invitation == accepted).cloned();
             let acceptance = acceptance.ok_or_else(|| InvitationError::Refused(SUPERSEDED_REFUSAL.into()))?;
-            contacts.supersede_existing_invitations(trustline, acceptance.last_created_at);
+            local_settings.supersede_existing_invitations(trustline, acceptance.last_created_at);
             Ok::<_, InvitationError>(acceptance)
         };
         let Acceptance { invitation: accepted, terms, omitted_limits, account_code, .. } =
-            self.contacts.update(supersede).await?;
+            self.local_settings.update(supersede).await?;
         self.peers.set_invitation_relays(peer_key, invitation.get_relays());
         // The address in the invitation is untested, so it replaces no stored one.
         let has_address = move |node: &Node| {
             node.find_link(trustline).is_some_and(|link| node.get_trustline(link).record.dial_address.is_some())
         };
-        let has_address = self.engine.look_up(has_address).await;
+        let has_address = self.engine.read_uncommitted(has_address).await;
         let dial_address = address.or(invitation.profile.address.clone().filter(|_| !has_address));
         let opening = Opening { peer_key, dial_address, invitation: invitation.clone(), terms, omitted_limits };
-        self.open_side(opening, move |contacts| has_acceptance(contacts, &accepted)).await?;
-        let finish = move |contacts: &mut Contacts| {
+        self.open_side(opening, move |local_settings| has_acceptance(local_settings, &accepted)).await?;
+        let finish = move |local_settings: &mut LocalSettings| {
             // The owner may have set another code meanwhile.
-            let account_code = match contacts.acceptances.get(&peer_key) {
+            let account_code = match local_settings.acceptances.get(&peer_key) {
                 Some(waiting) => waiting.account_code.clone(),
-                None => account_code.filter(|_| !contacts.account_codes.contains_key(&trustline)),
+                None => account_code.filter(|_| !local_settings.account_codes.contains_key(&trustline)),
             };
-            assign_account_code(contacts, trustline, account_code);
-            contacts.acceptances.retain(|_, other| other.invitation != invitation);
-            record_expiry(&mut contacts.used_invitations, &invitation);
+            assign_account_code(local_settings, trustline, account_code);
+            local_settings.acceptances.retain(|_, other| other.invitation != invitation);
+            record_expiry(&mut local_settings.used_invitations, &invitation);
             Ok(())
         };
-        self.contacts.update(finish).await
+        self.local_settings.update(finish).await
     }
 }
 
@@ -175,8 +177,11 @@ fn read_own_terms(node: &Node, link: LinkId) -> Terms {
     party.terms
 }
 
-fn has_acceptance(contacts: &Contacts, invitation: &Invitation) -> bool {
-    contacts.acceptances.get(&invitation.inviter_key).is_some_and(|acceptance| acceptance.invitation == *invitation)
+fn has_acceptance(local_settings: &LocalSettings, invitation: &Invitation) -> bool {
+    local_settings
+        .acceptances
+        .get(&invitation.inviter_key)
+        .is_some_and(|acceptance| acceptance.invitation == *invitation)
 }
 
 /// Adds `invitation` to `expiries`, and removes the expired ones.

@@ -20,12 +20,14 @@ use sinbrook_protocol::ledger::{
 use sinbrook_protocol::node::SubmitError;
 use sinbrook_protocol::{LinkId, Node, PublicKey, Time, TrustlineId};
 use sinbrook_store::config::ConfigError;
-use sinbrook_store::contacts::{Contacts, Extension, Invitation, IssuedInvitation, OmittedLimits, validate_label};
+use sinbrook_store::local_settings::{
+    Extension, Invitation, IssuedInvitation, LocalSettings, OmittedLimits, validate_label,
+};
 
 pub use self::precedence::Statement;
-use crate::contact_book::ContactBook;
 use crate::event_loop::EngineHandle;
 use crate::profile::{find_own_set_off, list_pending_changes};
+use crate::settings_store::SettingsStore;
 use crate::transport::PeerTable;
 
 /// How long an invitation is valid unless its maker says otherwise.
@@ -67,7 +69,7 @@ pub enum InvitationError {
     Unreachable(String),
     /// The settings cannot be changed now.
     #[error(transparent)]
-    Contacts(#[from] ConfigError),
+    LocalSettings(#[from] ConfigError),
 }
 
 /// What a firm chooses when it invites another.
@@ -99,7 +101,7 @@ pub struct Invitations {
     /// The node's name, currency and address.
     pub profile: Profile,
     /// Where invitations are kept.
-    pub contacts: Arc<ContactBook>,
+    pub local_settings: Arc<SettingsStore>,
     /// The node's relays, and those of its peers.
     pub peers: Arc<PeerTable>,
     /// Where trustlines are opened.
@@ -107,31 +109,33 @@ pub struct Invitations {
 }
 
 impl Invitations {
-    /// Adds an invitation to `contacts` for each of `drafts`. One replaces an unused invitation with the same account
+    /// Adds an invitation to `local_settings` for each of `drafts`. One replaces an unused invitation with the same account
     /// code or request id, unless both make the same offer. It is refused if that one may be for another firm.
     pub fn issue_all(
         &self,
-        contacts: &mut Contacts,
+        local_settings: &mut LocalSettings,
         drafts: Vec<Draft>,
     ) -> Vec<Result<IssuedInvitation, InvitationError>> {
         // A new invitation follows every invitation and change, even if the clock was set back.
-        let (now, last_change) = (read_wall_clock(), contacts.superseded_invitations.values().max().copied());
-        let times = contacts.invitations.values().map(|issued| issued.created_at).chain(last_change);
-        let times = times.chain(contacts.acceptances.values().map(|acceptance| acceptance.last_created_at));
+        let (now, last_change) = (read_wall_clock(), local_settings.superseded_invitations.values().max().copied());
+        let times = local_settings.invitations.values().map(|issued| issued.created_at).chain(last_change);
+        let times = times.chain(local_settings.acceptances.values().map(|acceptance| acceptance.last_created_at));
         let created_at = times.fold(now, |created_at, time| created_at.max(time.shift(1)));
         let connected_relays = self.peers.list_connected_relays();
-        contacts.revoked_offers.retain(|_, (_, expires_at)| now < *expires_at);
-        contacts.invitations.retain(|_, issued| now < issued.invitation.expires_at + RETENTION);
-        let unused = contacts.invitations.iter().filter(|(_, issued)| issued.accepted_by.is_none());
+        local_settings.revoked_offers.retain(|_, (_, expires_at)| now < *expires_at);
+        local_settings.invitations.retain(|_, issued| now < issued.invitation.expires_at + RETENTION);
+        let unused = local_settings.invitations.iter().filter(|(_, issued)| issued.accepted_by.is_none());
         let mut ids_by_code: BTreeMap<_, _> =
             unused.filter_map(|(id, issued)| Some((issued.get_code_key()?, id.clone()))).collect();
         let issue_invitation = |draft: Draft| {
             let has_default_expiry = draft.expires_at.is_none();
             let mut issued = self.build_invitation(draft, now, created_at)?;
-            validate_issued(contacts, &issued, now).map_err(InvitationError::Invalid)?;
-            let code_owner = issued.get_code_key().and_then(|code| contacts.invitations.get(ids_by_code.get(&code)?));
-            let predecessor_ids = list_predecessor_ids(contacts, code_owner, &issued, now)?;
-            let predecessors = Vec::from_iter(predecessor_ids.iter().filter_map(|id| contacts.invitations.remove(id)));
+            validate_issued(local_settings, &issued, now).map_err(InvitationError::Invalid)?;
+            let code_owner =
+                issued.get_code_key().and_then(|code| local_settings.invitations.get(ids_by_code.get(&code)?));
+            let predecessor_ids = list_predecessor_ids(local_settings, code_owner, &issued, now)?;
+            let predecessors =
+                Vec::from_iter(predecessor_ids.iter().filter_map(|id| local_settings.invitations.remove(id)));
             let is_repeated = |predecessor: &IssuedInvitation| {
                 let relays = predecessor.invitation.get_relays();
                 let has_lost_relays = !relays.is_empty()
@@ -150,7 +154,7 @@ impl Invitations {
             }
             let id = issued.invitation.get_id();
             ids_by_code.extend(issued.get_code_key().map(|code| (code, id.clone())));
-            contacts.invitations.insert(id, issued.clone());
+            local_settings.invitations.insert(id, issued.clone());
             Ok(issued)
         };
         drafts.into_iter().map(issue_invitation).collect()
@@ -195,7 +199,7 @@ impl Invitations {
         let issuer = if issuer_key == peer_key { side.get_opposite() } else { side };
         let key = DocumentKey { issuer, kind: DocumentKind::Open, number: invitation.get_document_number() };
         self.engine
-            .look_up(move |node| node.find_link(id).and_then(|link| node.find_document(link, &key)).is_some())
+            .read_uncommitted(move |node| node.find_link(id).and_then(|link| node.find_document(link, &key)).is_some())
             .await
     }
 
@@ -203,14 +207,14 @@ impl Invitations {
     async fn open_side(
         &self,
         opening: Opening,
-        is_current: impl FnOnce(&Contacts) -> bool + Send + 'static,
+        is_current: impl FnOnce(&LocalSettings) -> bool + Send + 'static,
     ) -> Result<(), InvitationError> {
         let Opening { peer_key, dial_address, invitation, terms, omitted_limits } = opening;
         let link = self.engine.update(move |node| node.add_trustline(peer_key, dial_address)).await;
-        let (contacts, profile) = (self.contacts.clone(), self.profile.clone());
+        let (local_settings, profile) = (self.local_settings.clone(), self.profile.clone());
         let build_document = move |node: &Node| {
             // The inviter has put its default terms into the invitation, or has chosen others.
-            let default = (invitation.inviter_key == peer_key).then(|| contacts.get().default_set_off);
+            let default = (invitation.inviter_key == peer_key).then(|| local_settings.get().default_set_off);
             let set_off = match find_own_set_off(node, link) {
                 // The side keeps its restrictions, so none is copied from a log that may be an old one.
                 Some(_) => SetOffTerms { delay_hours: find_pending_delay(node, link), ..SetOffTerms::default() },
@@ -223,7 +227,7 @@ impl Invitations {
             // A repeat may have another profile or other terms.
             let pending = node.find_pending_document(link, DocumentKind::Open, &document.number);
             let document = pending.map_or(document, |pending| pending.document.clone());
-            Vec::from_iter(is_current(&contacts.get()).then_some(Ok((link, document))))
+            Vec::from_iter(is_current(&local_settings.get()).then_some(Ok((link, document))))
         };
         match self.engine.submit_with(build_document).await.pop() {
             None => Err(InvitationError::Refused(SUPERSEDED_REFUSAL.into())),
@@ -250,7 +254,7 @@ fn find_pending_delay(node: &Node, link: LinkId) -> u16 {
 
 /// Returns the ids of the unused invitations that `issued` replaces or repeats. `code_owner` has its account code.
 fn list_predecessor_ids(
-    contacts: &Contacts,
+    local_settings: &LocalSettings,
     code_owner: Option<&IssuedInvitation>,
     issued: &IssuedInvitation,
     now: Time,
@@ -261,18 +265,18 @@ fn list_predecessor_ids(
     }
     let is_same_request =
         |other: &&IssuedInvitation| other.accepted_by.is_none() && other.request_id == issued.request_id;
-    let original = issued.request_id.as_ref().and_then(|_| contacts.invitations.values().find(is_same_request));
+    let original = issued.request_id.as_ref().and_then(|_| local_settings.invitations.values().find(is_same_request));
     Ok(code_owner.into_iter().chain(original).map(|other| other.invitation.get_id()).collect())
 }
 
-fn validate_issued(contacts: &Contacts, issued: &IssuedInvitation, now: Time) -> Result<(), String> {
+fn validate_issued(local_settings: &LocalSettings, issued: &IssuedInvitation, now: Time) -> Result<(), String> {
     if issued.invitation.expires_at <= now {
         return Err(format!("expires_at {} is in the past", to_timestamp(issued.invitation.expires_at)));
     }
     issued.label.iter().try_for_each(|label| validate_label("label", label))?;
     issued.request_id.iter().try_for_each(|id| validate_label("request_id", id))?;
-    issued.account_code.iter().try_for_each(|code| contacts.check_account_code(code, None))?;
-    issued.account_code.iter().try_for_each(|code| contacts.check_waiting_code(code, |_| false))?;
+    issued.account_code.iter().try_for_each(|code| local_settings.check_account_code(code, None))?;
+    issued.account_code.iter().try_for_each(|code| local_settings.check_waiting_code(code, |_| false))?;
     issued.invitation.validate()
 }
 
@@ -285,8 +289,8 @@ fn check_expiry(invitation: &Invitation) -> Result<(), InvitationError> {
 }
 
 /// A code that another trustline has taken since the invitation stays with that trustline.
-fn assign_account_code(contacts: &mut Contacts, trustline: TrustlineId, account_code: Option<String>) {
-    if let Some(Err(cause)) = account_code.map(|code| contacts.set_account_code(trustline, Some(code))) {
+fn assign_account_code(local_settings: &mut LocalSettings, trustline: TrustlineId, account_code: Option<String>) {
+    if let Some(Err(cause)) = account_code.map(|code| local_settings.set_account_code(trustline, Some(code))) {
         tracing::warn!(%trustline, "the new trustline gets no account code: {cause}");
     }
 }

@@ -7,7 +7,7 @@ use std::mem::discriminant;
 use sinbrook_protocol::TrustlineId;
 use sinbrook_protocol::ledger::Setting;
 use sinbrook_store::config::ConfigError;
-use sinbrook_store::contacts::{Contacts, IssuedInvitation};
+use sinbrook_store::local_settings::{IssuedInvitation, LocalSettings};
 
 use super::Invitations;
 
@@ -42,13 +42,13 @@ impl Invitations {
             return Ok(());
         }
         let own_key = self.own_key;
-        let supersede = move |contacts: &mut Contacts| {
+        let supersede = move |local_settings: &mut LocalSettings| {
             let list_settings = |issued: &IssuedInvitation| {
                 issued.invitation.list_offered_settings(issued.invitation.terms, issued.omitted_limits)
             };
             // The latest first, by the trustline that has used them.
             let mut offers = BTreeMap::<_, Vec<_>>::new();
-            for issued in contacts.invitations.values() {
+            for issued in local_settings.invitations.values() {
                 let trustline = issued.accepted_by.map(|key| TrustlineId::from_keys(own_key, key));
                 offers.entry(trustline).or_default().push((issued.created_at, list_settings(issued)));
             }
@@ -57,7 +57,7 @@ impl Invitations {
                 list.dedup_by(|(_, settings), (_, later_settings)| settings == later_settings);
             }
             let inviter_keys = BTreeMap::from_iter(
-                contacts.acceptances.keys().map(|&key| (TrustlineId::from_keys(own_key, key), key)),
+                local_settings.acceptances.keys().map(|&key| (TrustlineId::from_keys(own_key, key), key)),
             );
             for (id, statement) in statements {
                 let find_time = |trustline| {
@@ -65,18 +65,18 @@ impl Invitations {
                     offer.map(|(created_at, _)| *created_at)
                 };
                 if let Some(created_at) = find_time(None).max(find_time(Some(id))) {
-                    contacts.supersede_invitations(id, created_at);
+                    local_settings.supersede_invitations(id, created_at);
                 }
                 if let Some(key) = inviter_keys.get(&id)
-                    && let Some(waiting) = contacts.acceptances.get(key)
+                    && let Some(waiting) = local_settings.acceptances.get(key)
                     && statement
                         .supersedes(&waiting.invitation.list_offered_settings(waiting.terms, waiting.omitted_limits))
                 {
-                    contacts.acceptances.remove(key);
+                    local_settings.acceptances.remove(key);
                 }
             }
             Ok(())
         };
-        self.contacts.update(supersede).await
+        self.local_settings.update(supersede).await
     }
 }

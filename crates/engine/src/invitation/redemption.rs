@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use sinbrook_protocol::{Digest, PublicKey, TrustlineId};
 use sinbrook_store::config::ConfigError;
-use sinbrook_store::contacts::{Contacts, IssuedInvitation, get_invitation_id};
+use sinbrook_store::local_settings::{IssuedInvitation, LocalSettings, get_invitation_id};
 
 use super::{
     InvitationError, Invitations, Opening, REVOKED_REFUSAL, SUPERSEDED_REFUSAL, assign_account_code, check_expiry,
@@ -16,23 +16,23 @@ impl Invitations {
     pub(crate) async fn redeem_invitation(&self, peer_key: PublicKey, proof: Digest) -> Result<(), InvitationError> {
         let (trustline, has_opened) =
             (TrustlineId::from_keys(self.own_key, peer_key), self.has_side_opened(peer_key).await);
-        // An unknown caller is refused before it costs a copy of the contacts.
-        let id = find_redeemable(&self.contacts.get(), peer_key, proof, has_opened)?.invitation.get_id();
-        let bind_invitation = move |contacts: &mut Contacts| {
-            let mut issued = find_redeemable(contacts, peer_key, proof, has_opened)?.clone();
+        // An unknown caller is refused before it costs a copy of the local settings.
+        let id = find_redeemable(&self.local_settings.get(), peer_key, proof, has_opened)?.invitation.get_id();
+        let bind_invitation = move |local_settings: &mut LocalSettings| {
+            let mut issued = find_redeemable(local_settings, peer_key, proof, has_opened)?.clone();
             if issued.accepted_by.replace(peer_key).is_none() {
-                let has_code = contacts.account_codes.contains_key(&trustline);
-                assign_account_code(contacts, trustline, issued.account_code.clone().filter(|_| !has_code));
-                contacts.supersede_existing_invitations(trustline, issued.created_at.shift(-1));
-                contacts
+                let has_code = local_settings.account_codes.contains_key(&trustline);
+                assign_account_code(local_settings, trustline, issued.account_code.clone().filter(|_| !has_code));
+                local_settings.supersede_existing_invitations(trustline, issued.created_at.shift(-1));
+                local_settings
                     .acceptances
                     .retain(|key, other| *key != peer_key || issued.created_at <= other.last_created_at);
                 issued.is_change_pending = has_opened;
-                contacts.invitations.insert(id, issued.clone());
+                local_settings.invitations.insert(id, issued.clone());
             }
             Ok::<_, InvitationError>(issued)
         };
-        let issued = self.contacts.update(bind_invitation).await?;
+        let issued = self.local_settings.update(bind_invitation).await?;
         if has_opened && !issued.is_change_pending {
             return Ok(());
         }
@@ -42,9 +42,9 @@ impl Invitations {
     /// As the inviter, applies the redeemed invitations that a crash or a lost ledger left without effect, except on
     /// `withdrawn_trustlines`, where the owner may have withdrawn the opening.
     pub(crate) async fn reopen_accepted(&self, withdrawn_trustlines: &BTreeSet<TrustlineId>) {
-        let contacts = self.contacts.get();
-        for issued in contacts.invitations.values() {
-            let Some(peer_key) = issued.accepted_by.filter(|&key| !contacts.is_superseded(issued, key)) else {
+        let local_settings = self.local_settings.get();
+        for issued in local_settings.invitations.values() {
+            let Some(peer_key) = issued.accepted_by.filter(|&key| !local_settings.is_superseded(issued, key)) else {
                 continue;
             };
             let may_be_withdrawn = withdrawn_trustlines.contains(&TrustlineId::from_keys(self.own_key, peer_key));
@@ -60,13 +60,13 @@ impl Invitations {
         let IssuedInvitation { invitation, omitted_limits, is_change_pending, .. } = issued.clone();
         let (id, dial_address, terms) = (invitation.get_id(), invitation.peer_address.clone(), invitation.terms);
         let opening = Opening { peer_key, dial_address, invitation, terms, omitted_limits };
-        self.open_side(opening, move |contacts| !contacts.is_superseded(&issued, peer_key)).await?;
-        let finish = move |contacts: &mut Contacts| {
-            contacts.invitations.entry(id).and_modify(|issued| issued.is_change_pending = false);
+        self.open_side(opening, move |local_settings| !local_settings.is_superseded(&issued, peer_key)).await?;
+        let finish = move |local_settings: &mut LocalSettings| {
+            local_settings.invitations.entry(id).and_modify(|issued| issued.is_change_pending = false);
             Ok::<_, ConfigError>(())
         };
         // The side has changed, so the invited firm must not get a refusal. The next start only repeats the document.
-        if is_change_pending && let Err(error) = self.contacts.update(finish).await {
+        if is_change_pending && let Err(error) = self.local_settings.update(finish).await {
             tracing::warn!("cannot record that an invitation is applied: {error}");
         }
         Ok(())
@@ -76,7 +76,7 @@ impl Invitations {
     async fn has_side_opened(&self, peer_key: PublicKey) -> bool {
         let id = TrustlineId::from_keys(self.own_key, peer_key);
         self.engine
-            .look_up(move |node| node.find_link(id).and_then(|link| find_own_set_off(node, link)).is_some())
+            .read_uncommitted(move |node| node.find_link(id).and_then(|link| find_own_set_off(node, link)).is_some())
             .await
     }
 }
@@ -84,15 +84,15 @@ impl Invitations {
 /// Returns the invitation with `proof` if it is open, or if `peer_key` has already used it. `has_opened` means that
 /// this firm has a side of a trustline with `peer_key`.
 fn find_redeemable(
-    contacts: &Contacts,
+    local_settings: &LocalSettings,
     peer_key: PublicKey,
     proof: Digest,
     has_opened: bool,
 ) -> Result<&IssuedInvitation, InvitationError> {
-    let issued = contacts.invitations.get(&get_invitation_id(proof));
+    let issued = local_settings.invitations.get(&get_invitation_id(proof));
     // Format 1 did not record whether a closure or a change came after the invitation.
     let is_superseded = |issued: &IssuedInvitation| {
-        contacts.is_superseded(issued, peer_key) || (has_opened && issued.invitation.extension.is_none())
+        local_settings.is_superseded(issued, peer_key) || (has_opened && issued.invitation.extension.is_none())
     };
     let cause = match issued
         .filter(|issued| issued.invitation.get_proof() == proof && issued.invitation.inviter_key != peer_key)

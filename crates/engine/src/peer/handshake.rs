@@ -183,7 +183,9 @@ impl Endpoint {
         let (round_trip, trustline) = (started_at.elapsed(), TrustlineId::from_keys(self.own_key, peer.first_key));
         if 3 * round_trip > HANDSHAKE_TIMEOUT / 2
             && peer.status.may_connect()
-            && timeout_at(deadline, self.engine.look_up(move |node| node.find_link(trustline))).await?.is_some()
+            && timeout_at(deadline, self.engine.read_uncommitted(move |node| node.find_link(trustline)))
+                .await?
+                .is_some()
         {
             deadline += 2 * round_trip;
         }
@@ -207,7 +209,7 @@ impl Endpoint {
                 return self.answer_acceptance(&mut stream, peer, proof).await;
             }
             AdmissionRequest::Locator => {
-                let locator = self.engine.look_up(move |node| node.find_held_locator(peer.signing_key)).await;
+                let locator = self.engine.read_uncommitted(move |node| node.find_held_locator(peer.signing_key)).await;
                 return write_message(&mut stream, &locator).await;
             }
             AdmissionRequest::Offer { .. } => return self.answer_offer(&mut stream, peer).await,
@@ -256,7 +258,7 @@ impl Endpoint {
             let view = node.find_link(TrustlineId::from_keys(own_key, peer_key)).map(|link| node.get_trustline(link));
             view.is_some_and(|view| view.record.state.get_signing_key(view.side, own_key) != signing_key)
         };
-        if self.engine.look_up(is_unlogged).await {
+        if self.engine.read_uncommitted(is_unlogged).await {
             self.peers.set_dial_failure(peer_key, DisconnectionCause::KeyRefused);
         }
     }

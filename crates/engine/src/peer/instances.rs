@@ -50,7 +50,7 @@ impl Endpoint {
         link: LinkId,
         candidate: InstanceId,
     ) -> io::Result<()> {
-        if !self.engine.look_up(move |node| node.has_later_instance(link, candidate)).await {
+        if !self.engine.read_uncommitted(move |node| node.has_later_instance(link, candidate)).await {
             return Ok(());
         }
         let wait_for_end = async {
@@ -73,7 +73,8 @@ impl Endpoint {
     /// Dials the addresses at which peers expect this node. A copy whose peers accept no connections meets its original
     /// in no other way.
     pub async fn dial_own_addresses(self: Arc<Self>) {
-        let (addresses, instance) = self.engine.look_up(|node| (list_own_addresses(node), node.get_instance())).await;
+        let (addresses, instance) =
+            self.engine.read_uncommitted(|node| (list_own_addresses(node), node.get_instance())).await;
         for address in addresses {
             let attempt = async {
                 let (mut stream, ..) = self.connect_any(&[address], self.invitations.own_key).await.ok()?;

@@ -15,7 +15,7 @@ use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_platform::descriptors::get_file_limit;
 use sinbrook_protocol::node::KeyStatus;
 use sinbrook_protocol::{Digest, Node, TrustlineId};
-use sinbrook_store::contacts::{Acceptance, Invitation, get_invitation_id};
+use sinbrook_store::local_settings::{Acceptance, Invitation, get_invitation_id};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -60,12 +60,18 @@ struct AcceptanceFailure {
 impl Endpoint {
     /// Finishes interrupted invitations, and offers the open ones again.
     pub async fn resume_invitations(self: Arc<Self>) {
-        let withdrawn_trustlines = self.engine.look_up(Node::list_withdrawing_trustlines).await;
+        let withdrawn_trustlines = self.engine.read_uncommitted(Node::list_withdrawing_trustlines).await;
         self.invitations.reopen_accepted(&withdrawn_trustlines).await;
-        let contacts = self.invitations.contacts.get();
-        contacts.invitations.values().for_each(|issued| self.start_offers(&issued.invitation));
-        contacts.revoked_offers.iter().for_each(|(id, (address, _))| self.repeat_offer(id.clone(), address.clone()));
-        contacts.acceptances.values().for_each(|acceptance| self.repeat_acceptance(acceptance.invitation.clone()));
+        let local_settings = self.invitations.local_settings.get();
+        local_settings.invitations.values().for_each(|issued| self.start_offers(&issued.invitation));
+        local_settings
+            .revoked_offers
+            .iter()
+            .for_each(|(id, (address, _))| self.repeat_offer(id.clone(), address.clone()));
+        local_settings
+            .acceptances
+            .values()
+            .for_each(|acceptance| self.repeat_acceptance(acceptance.invitation.clone()));
     }
 
     /// Dials the `peer_address` of `invitation`, if it has one, for as long as an acceptance may wait there.
@@ -119,8 +125,8 @@ impl Endpoint {
     /// Offers invitation `id` once. Returns true if no acceptance can wait at `address`.
     async fn attempt_offer(&self, address: &str, id: &str) -> bool {
         let (expires_at, acceptance) = {
-            let contacts = self.invitations.contacts.get();
-            let (issued, revoked) = (contacts.invitations.get(id), contacts.revoked_offers.get(id));
+            let local_settings = self.invitations.local_settings.get();
+            let (issued, revoked) = (local_settings.invitations.get(id), local_settings.revoked_offers.get(id));
             let expires_at = issued.map(|issued| issued.invitation.expires_at).or(revoked.map(|(_, time)| *time));
             (expires_at, issued.and_then(|issued| Some((issued.invitation.clone(), issued.accepted_by?))))
         };
@@ -144,7 +150,7 @@ impl Endpoint {
 
     /// Sends the stored acceptance of `invitation` once. Returns true if it needs no further attempt.
     async fn attempt_acceptance(&self, invitation: &Invitation) -> bool {
-        let stored = self.invitations.contacts.get().acceptances.get(&invitation.inviter_key).cloned();
+        let stored = self.invitations.local_settings.get().acceptances.get(&invitation.inviter_key).cloned();
         if stored.is_none_or(|stored| stored.invitation != *invitation) || invitation.expires_at <= read_wall_clock() {
             return true;
         }
@@ -162,7 +168,7 @@ impl Endpoint {
         let previous = self.invitations.store_acceptance(acceptance).await?;
         let result = self.send_first_acceptance(&invitation, previous).await;
         // Whatever is still stored waits for the inviter.
-        if let Some(stored) = self.invitations.contacts.get().acceptances.get(&invitation.inviter_key) {
+        if let Some(stored) = self.invitations.local_settings.get().acceptances.get(&invitation.inviter_key) {
             self.repeat_acceptance(stored.invitation.clone());
         }
         result
@@ -249,12 +255,17 @@ impl Endpoint {
             return write_message(stream, &AdmissionResult::Err(KEY_REFUSAL.into())).await;
         }
         // The disk may have lost the invitation, or its use. The invited firm tries again.
-        let created_at =
-            self.invitations.contacts.get().invitations.get(&get_invitation_id(proof)).map(|issued| issued.created_at);
+        let created_at = self
+            .invitations
+            .local_settings
+            .get()
+            .invitations
+            .get(&get_invitation_id(proof))
+            .map(|issued| issued.created_at);
         let is_doubtful = move |node: &Node| {
             (node.is_restored() && created_at < node.get_restored_at()).then(|| node.get_recovery_status().is_waiting)
         };
-        match self.engine.look_up(is_doubtful).await {
+        match self.engine.read_uncommitted(is_doubtful).await {
             Some(true) => return Err(io::Error::other("this node has yet to hear the holders of its recovery record")),
             Some(false) => return write_message(stream, &AdmissionResult::Err(REVOKED_REFUSAL.into())).await,
             None => {}
@@ -263,7 +274,7 @@ impl Endpoint {
         let invitations = self.invitations.clone();
         let redemption = tokio::spawn(async move { invitations.redeem_invitation(peer.first_key, proof).await });
         let result: AdmissionResult = redemption.await?.map_err(|error| match error {
-            InvitationError::Contacts(cause) => {
+            InvitationError::LocalSettings(cause) => {
                 tracing::error!("cannot redeem an invitation: {cause}");
                 DISK_REFUSAL.into()
             }
@@ -290,15 +301,16 @@ impl Endpoint {
     pub(super) async fn complete_waiting_acceptance(&self, inviter: Peer) -> io::Result<()> {
         let Some(invitation) = self.find_accepted_invitation(inviter) else { return Ok(()) };
         let id = TrustlineId::from_keys(self.invitations.own_key, inviter.first_key);
-        if self.engine.look_up(move |node| node.find_link(id).is_some()).await {
+        if self.engine.read_uncommitted(move |node| node.find_link(id).is_some()).await {
             return Ok(());
         }
         self.take_result(&invitation, inviter, None, Ok(())).await.map_err(io::Error::other)
     }
 
     fn find_accepted_invitation(&self, inviter: Peer) -> Option<Invitation> {
-        let contacts = self.invitations.contacts.get();
-        let acceptance = contacts.acceptances.get(&inviter.first_key).filter(|_| inviter.status == KeyStatus::Accepted);
+        let local_settings = self.invitations.local_settings.get();
+        let acceptance =
+            local_settings.acceptances.get(&inviter.first_key).filter(|_| inviter.status == KeyStatus::Accepted);
         acceptance.map(|acceptance| acceptance.invitation.clone())
     }
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::node::KeyStatus;
 use sinbrook_protocol::{Identity, PublicKey, Signature, Signer, TrustlineId, wire};
 use sinbrook_store::config::ConfigError;
-use sinbrook_store::contacts::{Contacts, PeerKeys};
+use sinbrook_store::local_settings::{LocalSettings, PeerKeys};
 
 use super::handshake::{Stream, read_message, write_message};
 use super::{Endpoint, tls};
@@ -71,15 +71,17 @@ impl Endpoint {
         id: TrustlineId,
         change: impl FnOnce(&mut PeerKeys) -> T + Send + 'static,
     ) -> Result<T, ConfigError> {
-        let (contacts, engine) = (self.invitations.contacts.clone(), self.engine.clone());
+        let (local_settings, engine) = (self.invitations.local_settings.clone(), self.engine.clone());
         // In a task, so that a cancelled caller cannot leave the engine and the ledger different.
         let task = tokio::spawn(async move {
-            let result = contacts
-                .update(move |contacts: &mut Contacts| Ok(change(contacts.peer_keys.entry(id).or_default())))
+            let result = local_settings
+                .update(move |local_settings: &mut LocalSettings| {
+                    Ok(change(local_settings.peer_keys.entry(id).or_default()))
+                })
                 .await;
             engine
                 .set_key_policy(id, move || {
-                    contacts.get().peer_keys.get(&id).map(PeerKeys::get_policy).unwrap_or_default()
+                    local_settings.get().peer_keys.get(&id).map(PeerKeys::get_policy).unwrap_or_default()
                 })
                 .await;
             engine.store_decisions().await;
@@ -95,7 +97,7 @@ impl Endpoint {
     pub(super) async fn identify_peer(&self, stream: &mut Stream) -> io::Result<Peer> {
         let (signing_key, introduction) = self.introduction.exchange(stream).await?;
         let first_key = introduction.first_key;
-        let status = match self.engine.look_up(move |node| node.get_key_status(first_key, signing_key)).await {
+        let status = match self.engine.read_uncommitted(move |node| node.get_key_status(first_key, signing_key)).await {
             KeyStatus::UnknownFirm if introduction.has_revocation(first_key, signing_key) => KeyStatus::Accepted,
             status @ KeyStatus::Unapproved(key)
                 if first_key != self.invitations.own_key && introduction.has_revocation(key, signing_key) =>
@@ -120,10 +122,10 @@ impl Endpoint {
     async fn block_revoked_key(&self, first_key: PublicKey, revoked_key: PublicKey) -> Result<(), ConfigError> {
         let id = TrustlineId::from_keys(self.invitations.own_key, first_key);
         let blocked_key =
-            self.invitations.contacts.get().peer_keys.get(&id).and_then(|keys| keys.get_policy().blocked_key);
+            self.invitations.local_settings.get().peer_keys.get(&id).and_then(|keys| keys.get_policy().blocked_key);
         // A change would prevail over an approval that the recovery record is about to return.
         let is_recovering =
-            self.engine.look_up(|node| node.is_restored() && node.get_recovery_status().is_waiting).await;
+            self.engine.read_uncommitted(|node| node.is_restored() && node.get_recovery_status().is_waiting).await;
         if blocked_key != Some(revoked_key) && !is_recovering {
             self.change_peer_keys(id, move |keys| keys.block_key(revoked_key, Some(REVOCATION_NOTE.into()))).await?;
             tracing::warn!(trustline = %id, "the peer's key is blocked: {REVOCATION_NOTE}");

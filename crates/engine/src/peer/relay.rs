@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use sinbrook_platform::descriptors::{SocketKind, check_descriptor};
 use sinbrook_protocol::PublicKey;
-use sinbrook_store::contacts::Contacts;
+use sinbrook_store::local_settings::LocalSettings;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -193,12 +193,14 @@ impl Endpoint {
         let mut caller_socket = split_stream(*{ stream }).0;
         let ((caller_source, caller_sink), (target_source, target_sink)) =
             (caller_socket.split(), target_socket.split());
-        let is_refused = |contacts: &Contacts| {
-            [caller_key, target_signing_key].iter().any(|&key| contacts.is_key_refused(self.invitations.own_key, key))
+        let is_refused = |local_settings: &LocalSettings| {
+            [caller_key, target_signing_key]
+                .iter()
+                .any(|&key| local_settings.is_key_refused(self.invitations.own_key, key))
         };
         tokio::select! {
             biased;
-            () = self.invitations.contacts.wait_until(is_refused) => Ok(()),
+            () = self.invitations.local_settings.wait_until(is_refused) => Ok(()),
             Err(error) = session.copy_bytes(caller_source, target_sink) => Err(error),
             Err(error) = session.copy_bytes(target_source, caller_sink) => Err(error),
         }
@@ -211,7 +213,7 @@ impl Endpoint {
         target_key: PublicKey,
     ) -> Result<(Session<'_>, Callback), ForwardError> {
         let relay = self.relay.as_ref().ok_or(ForwardError::Disabled)?;
-        if self.invitations.contacts.get().is_key_refused(self.invitations.own_key, caller_key) {
+        if self.invitations.local_settings.get().is_key_refused(self.invitations.own_key, caller_key) {
             return Err(ForwardError::Disabled);
         }
         let (id, callback) = relay.add_call(caller_socket, target_key)?;

@@ -33,7 +33,7 @@ pub enum Control {
     /// The sender is a relay that is about to stop. Only a peer with [`RELAY_SHUTDOWN_VERSION`] can decode it.
     RelayShutdown,
     /// The receiver's own signature on a log of which it has lost entries. It needs ledger version 5.
-    Credential(SignedHead),
+    SignedHeadProof(SignedHead),
 }
 
 /// A relay's request that its partner dial it for a new session.

@@ -88,7 +88,7 @@ pub enum ImportError {
     Pdf(&'static str),
     /// The file is a ZIP archive, as spreadsheet workbooks are.
     #[error("the file is a spreadsheet workbook or a ZIP archive; save it as CSV UTF-8, or unpack it")]
-    Archive,
+    StorageReader,
 }
 
 fn describe_further_concerns(count: usize) -> String {

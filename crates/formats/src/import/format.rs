@@ -60,7 +60,7 @@ pub(super) fn decode_file<'a>(bytes: &'a [u8], options: &FormatOptions) -> Resul
         return Err(ImportError::TooLarge);
     }
     if bytes.starts_with(b"PK\x03\x04") {
-        return Err(ImportError::Archive);
+        return Err(ImportError::StorageReader);
     }
     let encoding = match &options.encoding {
         Some(label) => Encoding::for_label_no_replacement(label.as_bytes())

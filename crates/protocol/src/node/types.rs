@@ -35,7 +35,7 @@ pub enum Output {
     /// Answer a submitted barrier.
     Barrier(RequestId),
     /// Pass this to [`Node::handle_credential`](super::Node::handle_credential) at the peer, ahead of the link's next frame.
-    Credential(LinkId, SignedHead),
+    SignedHeadProof(LinkId, SignedHead),
     /// The peer of the link has proved that this node's disk is old, so the node has entered restored mode.
     DataLoss(LinkId),
 }

@@ -9,7 +9,7 @@ use sinbrook_protocol::Time;
 use sinbrook_protocol::ledger::LEDGER_VERSIONS;
 
 use super::{AttentionItem, AttentionKind, Collector, DUPLICATE_MAX_AGE};
-use crate::{Absence, LinkStatus, Trustline};
+use crate::{LinkStatus, PeerOutage, Trustline};
 
 /// A log that is further ahead of this node's clock needs attention, and so does a peer's clock that differs by more.
 const MAX_CLOCK_ERROR: Duration = Duration::from_hours(24);
@@ -112,7 +112,7 @@ impl Collector<'_> {
             _ => return,
         };
         let mut message = format!("The trustline with {} {problem}.", trustline.get_peer_label());
-        if let Some(Absence { since, cause }) = &status.absence {
+        if let Some(PeerOutage { since, cause }) = &status.absence {
             let duration = format_duration(to_timestamp(now).duration_since(*since));
             message += &format!(" It has had no connection for {duration}: {cause}.");
         }

@@ -8,7 +8,7 @@ use sinbrook_protocol::lift::{ReservationStatus, Split, SplitEdge};
 use sinbrook_protocol::{Amount, Time};
 
 use super::{AttentionItem, AttentionKind, Collector};
-use crate::awaited::AwaitedSetOff;
+use crate::awaited::PendingSetOff;
 use crate::{LinkStatus, Trustline};
 
 /// An older reservation waits for a firm that is away, or is on a loop of hundreds of hops.
@@ -77,7 +77,7 @@ impl Collector<'_> {
     }
 }
 
-pub(super) fn describe_overdue_set_off(trustline: &Trustline, set_off: &AwaitedSetOff) -> AttentionItem {
+pub(super) fn describe_overdue_set_off(trustline: &Trustline, set_off: &PendingSetOff) -> AttentionItem {
     let (lift_id, amount, name) = (set_off.lift_id, set_off.edge.amount, trustline.get_peer_label());
     let message = format!(
         "Set-off {lift_id} of {amount} is settled on one trustline, and still awaits {name} after its deadline. Your \

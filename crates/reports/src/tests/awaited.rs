@@ -12,7 +12,7 @@ use super::memory_ledger::MemoryLedger;
 use crate::attention::{AttentionFilter, NodeStatus, list_attention};
 use crate::awaited::list_awaited_set_offs;
 use crate::journal::write_journal;
-use crate::{Absence, LedgerReader, LinkStatus, Period, Trustline};
+use crate::{LedgerReader, LinkStatus, PeerOutage, Period, Trustline};
 
 pub(super) fn describe_attention(network: &Network, ledger: &MemoryLedger, status: LinkStatus) -> Vec<String> {
     let own_key = network.firms[0].identity.get_public_key();
@@ -122,7 +122,7 @@ fn upgrade_problems_need_attention() {
 fn write_off_hides_no_damage_of_the_log() {
     let network = Network::new(&["Mill", "Bakery"]);
     let absent = LinkStatus { is_written_off: true, is_offline: true, ..LinkStatus::default() };
-    let absence = Some(Absence { since: jiff::Timestamp::UNIX_EPOCH, cause: "it is off".into() });
+    let absence = Some(PeerOutage { since: jiff::Timestamp::UNIX_EPOCH, cause: "it is off".into() });
     let status = LinkStatus { has_log_conflict: true, lost_entry_count: Some(1), absence, ..absent };
     let expected = ["log_conflict Bakery null", "lost_entries Bakery null"];
     assert_eq!(describe_attention(&network, &network.build_ledger(0), status), expected);

@@ -11,7 +11,7 @@ use super::fixture::*;
 use super::numbered_exports::{create_network, export_days};
 use crate::exports::SetOffExports;
 use crate::journal::write_journal;
-use crate::{Absence, CompletenessOptions, ExportScope, FileKind, LinkStatus, ReportError, check_completeness};
+use crate::{CompletenessOptions, ExportScope, FileKind, LinkStatus, PeerOutage, ReportError, check_completeness};
 
 pub(super) fn get_noon(day: i8) -> Time {
     build_period(day, day).get_bounds().0 + Duration::from_hours(12)
@@ -24,7 +24,7 @@ pub(super) fn build_synced_status(day_count: u64) -> LinkStatus {
 }
 
 fn build_absent_status(since: Time) -> LinkStatus {
-    let absence = Some(Absence { since: to_timestamp(since), cause: String::new() });
+    let absence = Some(PeerOutage { since: to_timestamp(since), cause: String::new() });
     LinkStatus { has_caught_up: true, is_offline: true, absence, ..LinkStatus::default() }
 }
 

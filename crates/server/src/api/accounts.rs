@@ -9,7 +9,7 @@ use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_formats::import::limits::{AccountLimits, parse_limits};
 use sinbrook_formats::table::fold_case;
 use sinbrook_protocol::{Node, TrustlineId};
-use sinbrook_store::contacts::{Contacts, IssuedInvitation, OmittedLimits, validate_label};
+use sinbrook_store::local_settings::{IssuedInvitation, LocalSettings, OmittedLimits, validate_label};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -84,17 +84,18 @@ async fn put_account_code(
     Path(id): Path<TrustlineId>,
     Json(request): Json<AccountCode>,
 ) -> Result<Json<AccountCode>, ApiError> {
-    state.engine.look_up(move |node| state.links.find_link(node, id)).await?;
+    state.engine.read_uncommitted(move |node| state.links.find_link(node, id)).await?;
     let own_key = state.endpoint.invitations.own_key;
-    let set_code = move |contacts: &mut Contacts| {
-        let waiting = contacts.acceptances.iter_mut().filter(|(key, _)| TrustlineId::from_keys(own_key, **key) == id);
+    let set_code = move |local_settings: &mut LocalSettings| {
+        let waiting =
+            local_settings.acceptances.iter_mut().filter(|(key, _)| TrustlineId::from_keys(own_key, **key) == id);
         waiting.for_each(|(_, acceptance)| acceptance.account_code = None);
-        let check_code = |code: &String| contacts.check_promised_code(code, own_key, id);
+        let check_code = |code: &String| local_settings.check_promised_code(code, own_key, id);
         request.account_code.iter().try_for_each(check_code).map_err(ApiError::invalid)?;
-        contacts.set_account_code(id, request.account_code.clone()).map_err(ApiError::invalid)?;
+        local_settings.set_account_code(id, request.account_code.clone()).map_err(ApiError::invalid)?;
         Ok(Json(request))
     };
-    state.contacts.update(set_code).await
+    state.local_settings.update(set_code).await
 }
 
 /// Invite firms and set limits from a CSV file
@@ -110,19 +111,19 @@ async fn import_accounts(
     Query(PreviewQuery { dry_run }): Query<PreviewQuery>,
     RawBody(body): RawBody,
 ) -> Result<Json<Batch<AccountResult>>, ApiError> {
-    let contacts = state.contacts.get();
+    let local_settings = state.local_settings.get();
     // Codes of an earlier release may differ only in the case of an accented letter, so the exact spelling wins.
-    let folded_codes = contacts.account_codes.iter().map(|(id, code)| (fold_case(code), *id));
+    let folded_codes = local_settings.account_codes.iter().map(|(id, code)| (fold_case(code), *id));
     let ids: BTreeMap<_, _> =
-        folded_codes.chain(contacts.account_codes.iter().map(|(id, code)| (code.clone(), *id))).collect();
+        folded_codes.chain(local_settings.account_codes.iter().map(|(id, code)| (code.clone(), *id))).collect();
     let find_code = |code: &str| ids.get(code).or(ids.get(&fold_case(code))).copied();
     let find_id = |row: &AccountLimits| find_code(&row.account_code);
-    let predecessors = index_unused_invitations(&contacts);
+    let predecessors = index_unused_invitations(&local_settings);
     let is_known_code = |code: &str| find_code(code).is_some() || predecessors.contains_key(&fold_case(code));
     let rows = parse_limits(&body, &state.config.currency, &is_known_code).map_err(ApiError::invalid)?;
     rows.iter().try_for_each(|row| validate_label("account_code", &row.account_code)).map_err(ApiError::invalid)?;
 
-    let drafts = build_drafts(&contacts, rows.iter().filter(|row| find_id(row).is_none()));
+    let drafts = build_drafts(&local_settings, rows.iter().filter(|row| find_id(row).is_none()));
     let changes: Vec<_> = rows.iter().filter_map(|row| Some((find_id(row)?, row.clone()))).collect();
     let mut peers = describe_peers(&state, &changes).await;
     let mut receipts = change_limits(&state, changes, dry_run).await.into_iter();
@@ -160,18 +161,18 @@ async fn describe_peers(
         };
         changes.into_iter().filter_map(describe_peer).collect()
     };
-    state.engine.look_up(describe_all).await
+    state.engine.read_uncommitted(describe_all).await
 }
 
 /// Returns the unused invitations by their folded account codes.
-fn index_unused_invitations(contacts: &Contacts) -> BTreeMap<String, &IssuedInvitation> {
-    let unused = contacts.invitations.values().filter(|issued| issued.accepted_by.is_none());
+fn index_unused_invitations(local_settings: &LocalSettings) -> BTreeMap<String, &IssuedInvitation> {
+    let unused = local_settings.invitations.values().filter(|issued| issued.accepted_by.is_none());
     unused.filter_map(|issued| Some((issued.get_code_key()?, issued))).collect()
 }
 
 /// Returns the invitation of each row. An empty cell keeps the value of the code's unused invitation.
-fn build_drafts<'a>(contacts: &Contacts, rows: impl Iterator<Item = &'a AccountLimits>) -> Vec<Draft> {
-    let predecessors = index_unused_invitations(contacts);
+fn build_drafts<'a>(local_settings: &LocalSettings, rows: impl Iterator<Item = &'a AccountLimits>) -> Vec<Draft> {
+    let predecessors = index_unused_invitations(local_settings);
     let build_draft = |row: &AccountLimits| {
         let predecessor = predecessors.get(&fold_case(&row.account_code));
         let invitation = predecessor.map(|issued| &issued.invitation);
@@ -183,7 +184,7 @@ fn build_drafts<'a>(contacts: &Contacts, rows: impl Iterator<Item = &'a AccountL
                 accepted_limit: row.accepted_limit.is_none() && omitted.is_none_or(|omitted| omitted.accepted_limit),
             },
             terms: LimitChange::from(row).apply(invitation.map(|invitation| invitation.terms).unwrap_or_default()),
-            set_off: SetOffChange::from(row).apply(set_off.unwrap_or(contacts.default_set_off)),
+            set_off: SetOffChange::from(row).apply(set_off.unwrap_or(local_settings.default_set_off)),
             account_code: Some(row.account_code.clone()),
             label: row.name.clone().or_else(|| predecessor?.label.clone()),
             request_id: None,
@@ -199,15 +200,18 @@ async fn invite_firms(
     drafts: Vec<Draft>,
     is_preview: bool,
 ) -> Result<Vec<Result<RowEffect, ApiError>>, ApiError> {
-    let contacts = state.contacts.get();
+    let local_settings = state.local_settings.get();
     let (outcome, results) = if is_preview {
-        (AccountOutcome::WouldInvite, state.endpoint.invitations.issue_all(&mut Contacts::clone(&contacts), drafts))
+        (
+            AccountOutcome::WouldInvite,
+            state.endpoint.invitations.issue_all(&mut LocalSettings::clone(&local_settings), drafts),
+        )
     } else {
         (AccountOutcome::Invited, issue_invitations(state, drafts).await?)
     };
-    let (predecessors, now) = (index_unused_invitations(&contacts), read_wall_clock());
+    let (predecessors, now) = (index_unused_invitations(&local_settings), read_wall_clock());
     let build_effect = |issued: IssuedInvitation| {
-        let is_repeat = contacts.invitations.contains_key(&issued.invitation.get_id());
+        let is_repeat = local_settings.invitations.contains_key(&issued.invitation.get_id());
         let predecessor = issued.get_code_key().and_then(|code| predecessors.get(&code));
         let warning = (!is_repeat && predecessor.is_some_and(|predecessor| predecessor.is_open(now)))
             .then(|| "This replaces the open invitation with this code, which then no longer works.".into());
@@ -236,7 +240,7 @@ async fn change_limits(
                 |(link, body)| build_effect(AccountOutcome::WouldChange, plan_change(node, link, body).1.is_none());
             build_changes(node).into_iter().map(|change| change.map(preview_change)).collect()
         };
-        return state.engine.look_up(preview_changes).await;
+        return state.engine.read_uncommitted(preview_changes).await;
     }
     let convert_receipt = |receipt: Receipt| match receipt.state {
         SaveState::Saved => build_effect(AccountOutcome::Saved, receipt.effect != RequestEffect::New),

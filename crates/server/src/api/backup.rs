@@ -23,7 +23,7 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 async fn download_backup(State(state): State<AppState>) -> Result<impl IntoResponse, ApiError> {
     let permit = state.limits.admit_download().await?;
     state.engine.flush().await;
-    let contacts = state.contacts.clone();
+    let local_settings = state.local_settings.clone();
     let create_file = move || {
         let backup =
             create_temporary_backup(&state.data_directory, &state.data_directory, Encryption::OncePhraseIsKnown);
@@ -32,7 +32,7 @@ async fn download_backup(State(state): State<AppState>) -> Result<impl IntoRespo
     };
     let file = tokio::task::spawn_blocking(create_file).await.map_err(ApiError::internal)??;
     // This waits for a key replacement in progress and then fails, because the file may have the new secrets.
-    contacts.run_exclusively(|_| Ok::<_, ApiError>(())).await?;
+    local_settings.run_exclusively(|_| Ok::<_, ApiError>(())).await?;
     let headers = [(header::CONTENT_TYPE, "application/octet-stream"), (header::CACHE_CONTROL, "no-store")];
     Ok((headers, send_file(file, permit).map_err(ApiError::internal)?))
 }

@@ -9,7 +9,7 @@ use sinbrook_protocol::Node;
 use sinbrook_protocol::ledger::{SET_OFF_CLAUSE, Setting};
 use sinbrook_reports::settings::{SetOffControl, deserialize_present};
 use sinbrook_store::clearing::{ClearingHours, ClearingSchedule, Override, get_time_zone_name};
-use sinbrook_store::contacts::Contacts;
+use sinbrook_store::local_settings::LocalSettings;
 use tokio::sync::watch;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -55,13 +55,13 @@ struct ClearingChange {
 
 impl Clearing {
     async fn read(state: &AppState) -> Self {
-        let is_restored = state.engine.look_up(Node::is_restored).await;
+        let is_restored = state.engine.read_uncommitted(Node::is_restored).await;
         let schedule = *state.clearing.borrow();
         Self {
             enabled: schedule.is_enabled && !is_restored,
             hours: schedule.hours,
             time_zone: get_time_zone_name().ok(),
-            default_set_off: Some(state.contacts.get().default_set_off.into()),
+            default_set_off: Some(state.local_settings.get().default_set_off.into()),
             active: schedule.is_active() && !is_restored,
             set_off_clause: SET_OFF_CLAUSE.into(),
         }
@@ -71,14 +71,14 @@ impl Clearing {
 impl AppState {
     /// Puts the stored clearing switch and hours into effect.
     async fn apply_schedule(&self) {
-        let schedule = self.config.get_clearing_schedule(&self.contacts.get());
+        let schedule = self.config.get_clearing_schedule(&self.local_settings.get());
         self.clearing.send_replace(schedule);
         self.engine.set_clearing(schedule.is_active()).await;
     }
 
     /// Puts all stored settings into effect, after the recovery record has changed them.
     pub(crate) async fn apply_settings(&self) {
-        self.engine.apply_restrictions(self.contacts.clone()).await;
+        self.engine.apply_restrictions(self.local_settings.clone()).await;
         self.apply_schedule().await;
     }
 }
@@ -116,23 +116,24 @@ async fn put_clearing(
 
 async fn change_clearing(state: AppState, change: ClearingChange) -> Result<(), ApiError> {
     let find_restore = |node: &Node| node.get_restored_at().filter(|_| node.is_restored());
-    let confirmed_restore = state.engine.look_up(find_restore).await.filter(|_| change.enabled.is_some());
+    let confirmed_restore = state.engine.read_uncommitted(find_restore).await.filter(|_| change.enabled.is_some());
     let config = state.config.clone();
-    let change_settings = move |contacts: &mut Contacts| {
-        contacts.default_set_off = change.default_set_off.unwrap_or_default().apply(contacts.default_set_off);
+    let change_settings = move |local_settings: &mut LocalSettings| {
+        local_settings.default_set_off =
+            change.default_set_off.unwrap_or_default().apply(local_settings.default_set_off);
         if let Some(value) = change.enabled {
-            contacts.clearing_switch = Some(Override { value, configured: config.clearing });
+            local_settings.clearing_switch = Some(Override { value, configured: config.clearing });
         }
         if let Some(value) = change.hours {
-            contacts.clearing_hours = Some(Override { value, configured: config.clearing_hours });
+            local_settings.clearing_hours = Some(Override { value, configured: config.clearing_hours });
         }
         // No holder has told whether they were used or revoked since.
-        contacts
+        local_settings
             .invitations
             .retain(|_, issued| issued.accepted_by.is_some() || Some(issued.created_at) > confirmed_restore);
-        contacts.default_set_off.to_settings().iter().try_for_each(Setting::validate).map_err(ApiError::invalid)
+        local_settings.default_set_off.to_settings().iter().try_for_each(Setting::validate).map_err(ApiError::invalid)
     };
-    state.contacts.update(change_settings).await?;
+    state.local_settings.update(change_settings).await?;
     state.apply_schedule().await;
     if confirmed_restore.is_some() {
         let now = state.engine.read_time();

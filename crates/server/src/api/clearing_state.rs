@@ -91,7 +91,7 @@ impl ClearingState {
 impl TrustlineClearing {
     pub(super) fn new(app: &AppState, node: &Node, link: LinkId) -> Self {
         let schedule = *app.clearing.borrow();
-        let is_written_off = app.contacts.get().write_offs.contains_key(&node.get_trustline(link).id);
+        let is_written_off = app.local_settings.get().write_offs.contains_key(&node.get_trustline(link).id);
         let (state, until) = match find_state(node, link, app.engine.read_time()) {
             _ if is_written_off => (ClearingState::WrittenOff, None),
             (state, _) if state >= ClearingState::ClearingOff && schedule.is_enabled && !schedule.is_active() => {

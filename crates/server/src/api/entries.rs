@@ -28,7 +28,7 @@ async fn list_entries(
         let link = state.links.find_caught_up_link(node, id)?;
         Ok::<_, ApiError>((link, node.get_trustline(link).record.peer_key))
     };
-    let (link, peer_key) = state.engine.look_up(find_log).await?;
+    let (link, peer_key) = state.engine.read_uncommitted(find_log).await?;
     let keys = [state.identity.get_public_key(), peer_key];
     let read_page = move |reader: &sinbrook_store::database::Reader| {
         let mut entries = reader.read_confirmed_entries(link, first_sequence, limit + 1)?.into_iter();

@@ -9,7 +9,7 @@ use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
 use sinbrook_protocol::ledger::{SET_OFF_CLAUSE, Terms};
 use sinbrook_protocol::{Amount, PublicKey, Time, TrustlineId};
 use sinbrook_reports::settings::SetOffControl;
-use sinbrook_store::contacts::{Acceptance, Contacts, Invitation, IssuedInvitation, OmittedLimits};
+use sinbrook_store::local_settings::{Acceptance, Invitation, IssuedInvitation, LocalSettings, OmittedLimits};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -198,7 +198,7 @@ impl From<InvitationError> for ApiError {
             }
             InvitationError::CodeInUse { .. } => Self::new(StatusCode::CONFLICT, "conflict", error),
             InvitationError::Unreachable(_) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, "unreachable", error),
-            InvitationError::Contacts(cause) => cause.into(),
+            InvitationError::LocalSettings(cause) => cause.into(),
         }
     }
 }
@@ -217,8 +217,10 @@ pub(super) async fn issue_invitations(
     drafts: Vec<Draft>,
 ) -> Result<Vec<Result<IssuedInvitation, InvitationError>>, ApiError> {
     let endpoint = state.endpoint.clone();
-    let issue_all = move |contacts: &mut Contacts| Ok::<_, ApiError>(endpoint.invitations.issue_all(contacts, drafts));
-    let results = state.contacts.update(issue_all).await?;
+    let issue_all = move |local_settings: &mut LocalSettings| {
+        Ok::<_, ApiError>(endpoint.invitations.issue_all(local_settings, drafts))
+    };
+    let results = state.local_settings.update(issue_all).await?;
     for issued in results.iter().flatten() {
         state.endpoint.start_offers(&issued.invitation);
     }
@@ -240,7 +242,7 @@ async fn create_invitation(
         daily_approval_limit,
     };
     let expires_at = request.expires_at.map(|timestamp| Time(timestamp.as_microsecond()));
-    let set_off = request.set_off.unwrap_or_default().apply(state.contacts.get().default_set_off);
+    let set_off = request.set_off.unwrap_or_default().apply(state.local_settings.get().default_set_off);
     let draft = Draft {
         terms,
         omitted_limits: OmittedLimits::default(),
@@ -274,12 +276,12 @@ async fn list_invitations(
             "the read-only token does not allow include_text",
         ));
     }
-    let contacts = state.contacts.get();
+    let local_settings = state.local_settings.get();
     let is_match = |issued: &&IssuedInvitation| {
         let texts = [&issued.label, &issued.account_code].map(|text| text.as_deref().unwrap_or_default());
         search.is_match(texts)
     };
-    let mut invitations: Vec<_> = contacts.invitations.values().filter(is_match).collect();
+    let mut invitations: Vec<_> = local_settings.invitations.values().filter(is_match).collect();
     invitations.sort_by_key(|issued| std::cmp::Reverse(issued.created_at));
     let build_item = |issued: &IssuedInvitation| InvitationItem {
         invitation: (include_text && issued.is_open(read_wall_clock())).then(|| issued.invitation.to_string()),
@@ -292,10 +294,10 @@ async fn list_invitations(
 #[utoipa::path(delete, path = "/v1/invitations/{id}", tag = "invitations", params(("id" = String, Path)),
     responses((status = 204), (status = 409, description = "It has been accepted", body = super::ErrorBody)))]
 async fn revoke_invitation(State(state): State<AppState>, Path(id): Path<String>) -> Result<StatusCode, ApiError> {
-    let revoke = move |contacts: &mut Contacts| match contacts.invitations.remove(&id) {
+    let revoke = move |local_settings: &mut LocalSettings| match local_settings.invitations.remove(&id) {
         Some(IssuedInvitation { accepted_by: None, invitation, .. }) => {
             // The offers continue, so that an acceptance which waits for them gets its refusal.
-            contacts
+            local_settings
                 .revoked_offers
                 .extend(invitation.peer_address.map(|address| (id, (address, invitation.expires_at))));
             Ok(StatusCode::NO_CONTENT)
@@ -306,7 +308,7 @@ async fn revoke_invitation(State(state): State<AppState>, Path(id): Path<String>
         }
         None => Err(ApiError::not_found(format!("there is no invitation {id:?}"))),
     };
-    let status = state.contacts.update(revoke).await?;
+    let status = state.local_settings.update(revoke).await?;
     state.engine.store_decisions().await;
     Ok(status)
 }

@@ -3,11 +3,11 @@
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use sinbrook_engine::contact_book::ContactWriter;
+use sinbrook_engine::settings_store::SettingsWriter;
 use sinbrook_protocol::{Node, PublicKey, Signer, TrustlineId};
 use sinbrook_service::own_key::{NewKey, ReplaceKeyError, replace_key_online};
 use sinbrook_store::config::{Config, load_identity};
-use sinbrook_store::contacts::{Block, Contacts, validate_label};
+use sinbrook_store::local_settings::{Block, LocalSettings, validate_label};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -73,8 +73,9 @@ async fn replace_own_key(
     State(state): State<AppState>,
     Json(ReplaceKeyRequest { replaced_key }): Json<ReplaceKeyRequest>,
 ) -> Result<Json<NewKey>, ApiError> {
-    let (contacts, is_restored) = (state.contacts.clone(), state.engine.look_up(Node::is_restored).await);
-    let replace_key = move |writer: &mut ContactWriter| {
+    let (local_settings, is_restored) =
+        (state.local_settings.clone(), state.engine.read_uncommitted(Node::is_restored).await);
+    let replace_key = move |writer: &mut SettingsWriter| {
         let AppState { data_directory, identity, config, .. } = &state;
         if identity.get_signing_key() != replaced_key {
             let message = format!("replaced_key {replaced_key} is not this firm's current key");
@@ -96,7 +97,7 @@ async fn replace_own_key(
             error => ApiError::internal(error),
         })
     };
-    contacts.run_exclusively(replace_key).await
+    local_settings.run_exclusively(replace_key).await
 }
 
 /// Block the peer's key
@@ -125,7 +126,7 @@ async fn unblock_peer(State(state): State<AppState>, Path(id): Path<TrustlineId>
         let logged_key = view.record.state.get_signing_key(view.side.get_opposite(), view.record.peer_key);
         Ok::<_, ApiError>([view.peer_signing_key, logged_key])
     };
-    let signing_keys = state.engine.look_up(read_keys).await?;
+    let signing_keys = state.engine.read_uncommitted(read_keys).await?;
     let block = state
         .endpoint
         .change_peer_keys(id, move |keys| keys.block.take_if(|block| signing_keys.contains(&block.signing_key)))
@@ -154,10 +155,11 @@ async fn approve_peer_key(
     if peer_key.is_some_and(|peer_key| TrustlineId::from_keys(own_keys[0], peer_key) != id) {
         return Err(ApiError::invalid(format!("peer_key does not belong to trustline {id}")));
     }
-    let contacts = state.contacts.get();
-    let is_blocked = contacts.peer_keys.get(&id).is_some_and(|keys| keys.get_policy().blocked_key == Some(signing_key));
+    let local_settings = state.local_settings.get();
+    let is_blocked =
+        local_settings.peer_keys.get(&id).is_some_and(|keys| keys.get_policy().blocked_key == Some(signing_key));
     let check_key = move |node: &Node| {
-        if let Some(owner) = find_other_owner(node, &contacts, id, signing_key) {
+        if let Some(owner) = find_other_owner(node, &local_settings, id, signing_key) {
             let message = format!("signing_key {signing_key} is a key of another firm, that of trustline {owner}");
             return Err(ApiError::invalid(message));
         }
@@ -172,7 +174,7 @@ async fn approve_peer_key(
         }
         Ok(())
     };
-    state.engine.look_up(check_key).await?;
+    state.engine.read_uncommitted(check_key).await?;
     if is_blocked {
         let message = format!("signing_key {signing_key} is the blocked key; ask for the new one, or unblock it");
         return Err(ApiError::invalid(message));
@@ -182,14 +184,19 @@ async fn approve_peer_key(
 }
 
 /// Returns a trustline other than `id` whose peer has or had `key`.
-fn find_other_owner(node: &Node, contacts: &Contacts, id: TrustlineId, key: PublicKey) -> Option<TrustlineId> {
+fn find_other_owner(
+    node: &Node,
+    local_settings: &LocalSettings,
+    id: TrustlineId,
+    key: PublicKey,
+) -> Option<TrustlineId> {
     let views = node.iter_links().map(|link| node.get_trustline(link));
     let logged = views.filter(|view| view.record.peer_key == key || view.record.state.has_replacement_key(key));
-    let decided = contacts.peer_keys.iter().filter(|(_, keys)| keys.approved_key == Some(key));
+    let decided = local_settings.peer_keys.iter().filter(|(_, keys)| keys.approved_key == Some(key));
     logged.map(|view| view.id).chain(decided.map(|(id, _)| *id)).find(|&owner| owner != id)
 }
 
 async fn read_signing_key(state: &AppState, id: TrustlineId) -> Result<PublicKey, ApiError> {
     let links = state.links;
-    state.engine.look_up(move |node| Ok(node.get_trustline(links.find_link(node, id)?).peer_signing_key)).await
+    state.engine.read_uncommitted(move |node| Ok(node.get_trustline(links.find_link(node, id)?).peer_signing_key)).await
 }

@@ -47,15 +47,15 @@ pub use error::{ApiError, ErrorBody, ErrorDetail};
 pub use extract::{Json, Path, Query, RawBody};
 pub use page::PageQuery;
 pub(crate) use server::serve_api;
-use sinbrook_engine::contact_book::ContactBook;
 use sinbrook_engine::event_loop::EngineHandle;
 use sinbrook_engine::peer::Endpoint;
+use sinbrook_engine::settings_store::SettingsStore;
 use sinbrook_engine::transport::PeerTable;
 use sinbrook_protocol::{Identity, Signer};
 pub use sinbrook_reports::{Page, Search};
 pub(crate) use sinbrook_service::LinkFinder;
 use sinbrook_service::Service;
-use sinbrook_service::books::Books;
+use sinbrook_service::books::ReportDatabase;
 pub use sinbrook_service::{QueueReason, Receipt, RequestEffect, SaveState};
 use sinbrook_store::clearing::ClearingSchedule;
 use sinbrook_store::config::Config;
@@ -79,11 +79,11 @@ pub struct AppState {
     /// The node's key pair.
     pub identity: Arc<Identity>,
     /// The derived database of invoices and allocations.
-    pub(crate) books: Arc<Books>,
+    pub(crate) books: Arc<ReportDatabase>,
     /// The firm's operations, which hold the business rules.
     pub service: Arc<Service>,
     /// The account codes and invitations.
-    pub contacts: Arc<ContactBook>,
+    pub local_settings: Arc<SettingsStore>,
     /// The addresses and the connection state of every peer.
     pub peers: Arc<PeerTable>,
     /// The current clearing switch and hours.
@@ -107,10 +107,11 @@ impl AppState {
         identity: Identity,
         endpoint: Arc<Endpoint>,
     ) -> Self {
-        let (clearing, schedule) = watch::channel(config.get_clearing_schedule(&endpoint.invitations.contacts.get()));
+        let (clearing, schedule) =
+            watch::channel(config.get_clearing_schedule(&endpoint.invitations.local_settings.get()));
         tokio::spawn(clearing::follow_schedule(engine.clone(), schedule));
-        let contacts = endpoint.invitations.contacts.clone();
-        let books = Books::new(data_directory, identity.get_public_key(), engine.clone(), contacts);
+        let local_settings = endpoint.invitations.local_settings.clone();
+        let books = ReportDatabase::new(data_directory, identity.get_public_key(), engine.clone(), local_settings);
         let (config, data_directory) = (Arc::new(config), Arc::<std::path::Path>::from(data_directory));
         let links = LinkFinder;
         Self {
@@ -124,7 +125,7 @@ impl AppState {
                 links,
             ),
             books,
-            contacts: endpoint.invitations.contacts.clone(),
+            local_settings: endpoint.invitations.local_settings.clone(),
             peers: endpoint.peers.clone(),
             endpoint,
             restart_signal: Arc::default(),

@@ -69,7 +69,7 @@ async fn open_trustlines(
 ) -> Result<Json<Batch<BatchResult<OpenReceipt>>>, ApiError> {
     let requests = batch.parse_items()?;
     let (own_key, profile) = (state.identity.get_public_key(), state.config.get_profile());
-    let set_off = state.contacts.get().default_set_off;
+    let set_off = state.local_settings.get().default_set_off;
     let add_all = move |node: &mut Node| -> Vec<_> {
         requests.into_iter().map(|request| add_trustline(node, own_key, &profile, set_off, request?)).collect()
     };

@@ -14,7 +14,7 @@ use sinbrook_reports::attention::ForcedWithdrawal;
 use sinbrook_reports::settings::SettingChanges;
 use sinbrook_reports::{Direction, PeerReference};
 use sinbrook_service::explain_refusal;
-use sinbrook_store::contacts::Contacts;
+use sinbrook_store::local_settings::LocalSettings;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -71,7 +71,12 @@ struct UnsavedDocument {
 }
 
 impl UnsavedDocument {
-    fn new(id: impl ToString, trustline: &TrustlineView<'_>, contacts: &Contacts, document: &Document) -> Self {
+    fn new(
+        id: impl ToString,
+        trustline: &TrustlineView<'_>,
+        local_settings: &LocalSettings,
+        document: &Document,
+    ) -> Self {
         let kind = match (document.get_kind(), &document.body) {
             (DocumentKind::Open, _) => UnsavedKind::Open,
             (DocumentKind::Limit, _) => UnsavedKind::Limit,
@@ -99,7 +104,7 @@ impl UnsavedDocument {
         let approved = Some(&document.number).filter(|_| document.get_kind() == DocumentKind::Approval);
         Self {
             id: id.to_string(),
-            peer: build_peer_reference(trustline, contacts),
+            peer: build_peer_reference(trustline, local_settings),
             kind,
             number: document.number.clone(),
             amount: document.get_amount(),
@@ -184,7 +189,7 @@ async fn list_outbox(
     Query(filter): Query<DocumentFilter>,
     Query(kinds): Query<KindFilter>,
 ) -> Result<Json<Page<QueuedDocument>>, ApiError> {
-    let contacts = state.contacts.get();
+    let local_settings = state.local_settings.get();
     let read_page = move |node: &Node| {
         let documents = node
             .iter_links()
@@ -194,7 +199,7 @@ async fn list_outbox(
             })
             .filter(|(trustline, pending)| filter.is_match(trustline, pending.document));
         page.select_page(documents, |(trustline, PendingView { position, document, reason, can_withdraw, .. })| {
-            let document = UnsavedDocument::new(position, &trustline, &contacts, document);
+            let document = UnsavedDocument::new(position, &trustline, &local_settings, document);
             QueuedDocument { document, reason: QueueReason::new(reason, &trustline), can_withdraw }
         })
     };
@@ -227,11 +232,11 @@ async fn withdraw_document(
     };
     let withdrawal = state.engine.update(withdraw).await?;
     if let Some(withdrawal) = withdrawal {
-        let add_withdrawal = move |contacts: &mut Contacts| {
-            contacts.add_forced_withdrawal(withdrawal);
+        let add_withdrawal = move |local_settings: &mut LocalSettings| {
+            local_settings.add_forced_withdrawal(withdrawal);
             Ok::<_, ApiError>(())
         };
-        state.contacts.update(add_withdrawal).await?;
+        state.local_settings.update(add_withdrawal).await?;
     }
     state.engine.store_decisions().await;
     Ok(StatusCode::NO_CONTENT)
@@ -266,11 +271,11 @@ async fn list_refusals(
         let chunk = state.read_ledger(move |reader| Ok(reader.read_refusals(before_id, REFUSAL_CHUNK_SIZE)?)).await?;
         let Some(&(last_id, _)) = chunk.last() else { break };
         before_id = Some(last_id);
-        let (filter, contacts) = (filter.clone(), state.contacts.get());
+        let (filter, local_settings) = (filter.clone(), state.local_settings.get());
         let describe_matches = move |node: &Node| {
             let is_match =
                 |(_, refusal): &(_, Refusal)| filter.is_match(&node.get_trustline(refusal.link), &refusal.document);
-            describe_refusals(node, &contacts, chunk.into_iter().filter(is_match))
+            describe_refusals(node, &local_settings, chunk.into_iter().filter(is_match))
         };
         matches.extend(state.engine.read(describe_matches).await);
     }
@@ -281,11 +286,11 @@ async fn list_refusals(
 /// Returns those of `refusals` that are not resolved, with their ids.
 pub(super) fn describe_refusals(
     node: &Node,
-    contacts: &Contacts,
+    local_settings: &LocalSettings,
     refusals: impl IntoIterator<Item = (i64, Refusal)>,
 ) -> Vec<(i64, RefusedDocument)> {
     let unresolved = refusals.into_iter().filter(|(_, refusal)| !is_resolved(node, refusal));
-    unresolved.map(|(id, refusal)| (id, describe_refusal(node, contacts, id, refusal))).collect()
+    unresolved.map(|(id, refusal)| (id, describe_refusal(node, local_settings, id, refusal))).collect()
 }
 
 /// Returns whether the number of the refused document has been saved. The store dismisses one that is queued again.
@@ -295,10 +300,10 @@ fn is_resolved(node: &Node, Refusal { link, document, rejection, .. }: &Refusal)
     !matches!(rejection, Rejection::Conflict | Rejection::NoEffect) && node.find_own_document(*link, document).is_some()
 }
 
-fn describe_refusal(node: &Node, contacts: &Contacts, id: i64, refusal: Refusal) -> RefusedDocument {
+fn describe_refusal(node: &Node, local_settings: &LocalSettings, id: i64, refusal: Refusal) -> RefusedDocument {
     let trustline = node.get_trustline(refusal.link);
     RefusedDocument {
-        document: UnsavedDocument::new(id, &trustline, contacts, &refusal.document),
+        document: UnsavedDocument::new(id, &trustline, local_settings, &refusal.document),
         refused_at: to_timestamp(refusal.refused_at),
         error: ApiError::from(explain_refusal(&trustline, refusal.rejection.into(), false)).detail,
     }

@@ -11,7 +11,7 @@ use sinbrook_formats::calendar::to_timestamp;
 use sinbrook_protocol::recovery::HolderStatus;
 use sinbrook_protocol::{Node, Signer, TrustlineId};
 use sinbrook_reports::PeerReference;
-use sinbrook_store::contacts::Contacts;
+use sinbrook_store::local_settings::LocalSettings;
 use sinbrook_store::phrase::RecoveryPhrase;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -87,14 +87,14 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 /// Show which partners store the recovery record, and when they last did
 #[utoipa::path(get, path = "/v1/recovery", tag = "node", responses((status = 200, body = Recovery)))]
 async fn get_recovery(State(state): State<AppState>) -> Json<Recovery> {
-    let (own_key, contacts) = (state.identity.get_public_key(), state.contacts.get());
+    let (own_key, local_settings) = (state.identity.get_public_key(), state.local_settings.get());
     let daily_backup = state.backup_status.borrow().clone();
     let describe_recovery = move |node: &Node| {
         let (status, (held_count, held_bytes)) = (node.get_recovery_status(), node.count_held_records());
         let describe_holder = |holder: &HolderStatus| {
             let link = node.find_link(TrustlineId::from_keys(own_key, holder.peer_key))?;
             Some(Holder {
-                peer: build_peer_reference(&node.get_trustline(link), &contacts),
+                peer: build_peer_reference(&node.get_trustline(link), &local_settings),
                 stored_at: holder.stored_at.map(to_timestamp),
                 current: holder.is_current,
                 log_quota_used: holder.is_log_quota_used,
@@ -109,7 +109,7 @@ async fn get_recovery(State(state): State<AppState>) -> Json<Recovery> {
             stored_at: status.holders.iter().filter_map(|holder| holder.stored_at).max().map(to_timestamp),
             holders: status.holders.iter().filter_map(describe_holder).collect(),
             recovered_until: status.recovered_until.map(to_timestamp),
-            needs_phrase: contacts.needs_phrase,
+            needs_phrase: local_settings.needs_phrase,
             daily_backup,
             held_count,
             held_bytes,
@@ -135,10 +135,10 @@ async fn store_record(State(state): State<AppState>) -> Json<Recovery> {
 #[utoipa::path(post, path = "/v1/recovery/phrase", tag = "node", responses((status = 200, body = Phrase)))]
 async fn show_phrase(State(state): State<AppState>) -> Result<impl IntoResponse, ApiError> {
     // A key replacement refuses the change, so a replaced token never gets the new phrase.
-    let read_phrase = move |contacts: &mut Contacts| {
-        contacts.needs_phrase = false;
+    let read_phrase = move |local_settings: &mut LocalSettings| {
+        local_settings.needs_phrase = false;
         Ok::<_, ApiError>(RecoveryPhrase::load(&state.data_directory)?.to_string())
     };
-    let recovery_phrase = state.contacts.update(read_phrase).await?;
+    let recovery_phrase = state.local_settings.update(read_phrase).await?;
     Ok(([(header::CACHE_CONTROL, "no-store")], Json(Phrase { recovery_phrase })))
 }

@@ -9,7 +9,7 @@ use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::lift::ReservationStatus;
 use sinbrook_protocol::{Amount, Node, TrustlineId, ledger};
 use sinbrook_reports::{Direction, PeerReference};
-use sinbrook_store::contacts::Contacts;
+use sinbrook_store::local_settings::LocalSettings;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -66,20 +66,27 @@ async fn list_reservations(
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<ReservationItem>>, ApiError> {
     let (now, min_age) = (state.engine.read_time(), Duration::from_secs(query.min_age_seconds.unwrap_or(0)));
-    let contacts = state.contacts.get();
+    let local_settings = state.local_settings.get();
     let read_page = move |node: &Node| {
         let reservations = node.list_reservations(now).into_iter().filter(|status| status.age >= min_age);
-        page.select_page(reservations.filter_map(|status| describe_reservation(node, &contacts, status)), |item| item)
+        page.select_page(
+            reservations.filter_map(|status| describe_reservation(node, &local_settings, status)),
+            |item| item,
+        )
     };
     state.engine.read(read_page).await.map(Json)
 }
 
-fn describe_reservation(node: &Node, contacts: &Contacts, status: ReservationStatus) -> Option<ReservationItem> {
+fn describe_reservation(
+    node: &Node,
+    local_settings: &LocalSettings,
+    status: ReservationStatus,
+) -> Option<ReservationItem> {
     let (trustline, awaited) = (node.get_trustline(status.link), node.get_trustline(status.awaited_link));
     let reservation = trustline.record.state.find_reservation(status.lift_id)?;
     Some(ReservationItem {
         lift_id: status.lift_id,
-        peer: build_peer_reference(&trustline, contacts),
+        peer: build_peer_reference(&trustline, local_settings),
         direction: if reservation.debtor == trustline.side { Direction::Payable } else { Direction::Receivable },
         is_restore: reservation.reserve.direction == ledger::Direction::Restore,
         is_unlocked: reservation.is_unlocked,

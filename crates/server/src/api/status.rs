@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::ledger::AccountSummary;
 use sinbrook_protocol::node::{self, TrustlineView};
 use sinbrook_protocol::{Amount, Node, PublicKey, Signer};
-use sinbrook_store::contacts::Contacts;
+use sinbrook_store::local_settings::LocalSettings;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -142,7 +142,7 @@ impl From<&node::Statistics> for Statistics {
 
 impl Status {
     fn new(state: &AppState, node: &Node) -> Self {
-        let contacts = &state.contacts.get();
+        let local_settings = &state.local_settings.get();
         let reservations = node.list_reservations(state.engine.read_time());
         let mut status = Self {
             name: state.config.name.clone(),
@@ -168,9 +168,9 @@ impl Status {
         };
         for link in node.iter_links() {
             let trustline = node.get_trustline(link);
-            status.add_trustline(&trustline, contacts);
+            status.add_trustline(&trustline, local_settings);
             if node.find_other_currency(link).is_none() {
-                status.totals.add_totals(Totals::new(node, link, contacts));
+                status.totals.add_totals(Totals::new(node, link, local_settings));
                 let ledger = &trustline.record.state;
                 status.lifted_amount += ledger.lifted_amount;
                 status.receivable_set_offs.add_account(ledger.get_account(trustline.side));
@@ -180,9 +180,9 @@ impl Status {
         status
     }
 
-    fn add_trustline(&mut self, trustline: &TrustlineView<'_>, contacts: &Contacts) {
+    fn add_trustline(&mut self, trustline: &TrustlineView<'_>, local_settings: &LocalSettings) {
         let state = &trustline.record.state;
-        if contacts.write_offs.contains_key(&trustline.id) {
+        if local_settings.write_offs.contains_key(&trustline.id) {
             self.written_off_count += 1;
         } else {
             self.trustline_count += 1;

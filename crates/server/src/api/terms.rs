@@ -142,7 +142,7 @@ pub(super) async fn submit_changes(
         let build_statement = |(link, body)| (node.get_trustline(link).id, plan_change(node, link, body).0);
         list_changes(node).into_iter().map(|change| change.ok().map(build_statement)).collect()
     };
-    let statements = state.engine.look_up(list_statements).await;
+    let statements = state.engine.read_uncommitted(list_statements).await;
     let change_count = statements.len();
     if let Err(error) = state.endpoint.invitations.record_statements(statements.into_iter().flatten().collect()).await {
         return vec![Err(error.into()); change_count];

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::ledger::Side;
 use sinbrook_protocol::{Amount, LinkId, Node};
-use sinbrook_store::contacts::Contacts;
+use sinbrook_store::local_settings::LocalSettings;
 use utoipa::ToSchema;
 
 /// The open invoices of one trustline or of all, less the unapplied credits of the same direction. Opposite invoices
@@ -54,7 +54,7 @@ impl Totals {
     }
 
     /// Returns the totals of `link`.
-    pub(super) fn new(node: &Node, link: LinkId, contacts: &Contacts) -> Self {
+    pub(super) fn new(node: &Node, link: LinkId, local_settings: &LocalSettings) -> Self {
         let view = node.get_trustline(link);
         let (state, peer) = (&view.record.state, view.side.get_opposite());
         // The claims of each side include the credit that it has received. Here a credit lowers its own account instead.
@@ -71,7 +71,7 @@ impl Totals {
         // What exceeds the invoices of an account is owed in the other direction.
         let excess = receivable.min(payable).min(Amount::ZERO);
         let (receivable, payable) = (receivable - excess, payable - excess);
-        let written_off = if contacts.write_offs.contains_key(&view.id) { receivable } else { Amount::ZERO };
+        let written_off = if local_settings.write_offs.contains_key(&view.id) { receivable } else { Amount::ZERO };
         Self {
             receivable: receivable - written_off,
             payable,

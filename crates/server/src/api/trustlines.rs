@@ -12,7 +12,7 @@ use sinbrook_reports::PeerReference;
 use sinbrook_reports::accounts::DebtAccount;
 use sinbrook_reports::settings::{SetOffControl, SettingChanges};
 pub use sinbrook_service::ClosedBy;
-use sinbrook_store::contacts::{Block, Contacts, WriteOff};
+use sinbrook_store::local_settings::{Block, LocalSettings, WriteOff};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -200,12 +200,12 @@ impl TrustlineSide {
 
 impl Trustline {
     fn new(node: &Node, link: LinkId, app: &AppState) -> Self {
-        let (view, contacts) = (node.get_trustline(link), &app.contacts.get());
+        let (view, local_settings) = (node.get_trustline(link), &app.local_settings.get());
         let state = &view.record.state;
         let clearing = TrustlineClearing::new(app, node, link);
         let (own, peer) = (view.side, view.side.get_opposite());
         let find_export = |issuer, sequence| {
-            let mut exports = contacts.set_off_exports.values().rev().filter(|_| issuer == own);
+            let mut exports = local_settings.set_off_exports.values().rev().filter(|_| issuer == own);
             Some(exports.find(|export| export.ends_with_set_off(view.id, sequence))?.number)
         };
         let mut accounts =
@@ -223,14 +223,14 @@ impl Trustline {
         Self {
             id: view.id,
             peer_name: view.get_peer_name().into(),
-            account_code: contacts.account_codes.get(&view.id).cloned(),
-            write_off: contacts.write_offs.get(&view.id).cloned(),
+            account_code: local_settings.account_codes.get(&view.id).cloned(),
+            write_off: local_settings.write_offs.get(&view.id).cloned(),
             peer_key: view.record.peer_key,
             peer_signing_key: view.peer_signing_key,
-            block: contacts.find_block(&view).cloned(),
+            block: local_settings.find_block(&view).cloned(),
             peer_address: view.get_dial_address().map(Into::into),
             balance: state.get_debt(peer),
-            totals: Totals::new(node, link, contacts),
+            totals: Totals::new(node, link, local_settings),
             provisional: state.get_provisional_amount(peer) - state.get_provisional_amount(own),
             cut_off: state.get_cut_off_time().map(|time| to_timestamp(time.max(state.booked_at))),
             reserved: sum_reservations(false),
@@ -260,8 +260,8 @@ impl Trustline {
 }
 
 /// Returns how lists name the peer.
-pub(super) fn build_peer_reference(view: &TrustlineView<'_>, contacts: &Contacts) -> PeerReference {
-    let account_code = contacts.account_codes.get(&view.id).cloned();
+pub(super) fn build_peer_reference(view: &TrustlineView<'_>, local_settings: &LocalSettings) -> PeerReference {
+    let account_code = local_settings.account_codes.get(&view.id).cloned();
     PeerReference { trustline_id: view.id, peer_name: view.get_peer_name().into(), account_code }
 }
 
@@ -308,10 +308,10 @@ async fn list_trustlines(
 }
 
 fn read_page(node: &Node, app: &AppState, query: SearchQuery, page: &PageQuery) -> Result<Page<Trustline>, ApiError> {
-    let contacts = app.contacts.get();
+    let local_settings = app.local_settings.get();
     let is_match = |&link: &LinkId| {
         let view = node.get_trustline(link);
-        let account_code = contacts.account_codes.get(&view.id).map_or("", String::as_str);
+        let account_code = local_settings.account_codes.get(&view.id).map_or("", String::as_str);
         query.search.is_match([view.get_peer_name(), account_code])
     };
     let mut links: Vec<_> = node.iter_links().filter(is_match).collect();

@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use sinbrook_protocol::TrustlineId;
-use sinbrook_store::contacts::{Contacts, WriteOff, validate_label};
+use sinbrook_store::local_settings::{LocalSettings, WriteOff, validate_label};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -33,9 +33,10 @@ async fn write_off_trustline(
     Json(WriteOffRequest { note }): Json<WriteOffRequest>,
 ) -> Result<Json<WriteOff>, ApiError> {
     note.iter().try_for_each(|note| validate_label("note", note)).map_err(ApiError::invalid)?;
-    let add_note = move |contacts: &mut Contacts| {
-        let written_off_at = contacts.write_offs.get(&id).map_or_else(jiff::Timestamp::now, |old| old.written_off_at);
-        contacts.write_offs.entry(id).insert_entry(WriteOff { written_off_at, note }).get().clone()
+    let add_note = move |local_settings: &mut LocalSettings| {
+        let written_off_at =
+            local_settings.write_offs.get(&id).map_or_else(jiff::Timestamp::now, |old| old.written_off_at);
+        local_settings.write_offs.entry(id).insert_entry(WriteOff { written_off_at, note }).get().clone()
     };
     change_write_off(state, id, add_note).await.map(Json)
 }
@@ -44,7 +45,7 @@ async fn write_off_trustline(
 #[utoipa::path(delete, path = "/v1/trustlines/{id}/write-off", tag = "trustlines", params(("id" = String, Path)),
     responses((status = 204, description = "The trustline takes part in lifts again")))]
 async fn delete_write_off(State(state): State<AppState>, Path(id): Path<TrustlineId>) -> Result<StatusCode, ApiError> {
-    let removed = change_write_off(state, id, move |contacts| contacts.write_offs.remove(&id)).await?;
+    let removed = change_write_off(state, id, move |local_settings| local_settings.write_offs.remove(&id)).await?;
     removed.map(|_| StatusCode::NO_CONTENT).ok_or_else(|| ApiError::not_found("the trustline is not written off"))
 }
 
@@ -52,16 +53,18 @@ async fn delete_write_off(State(state): State<AppState>, Path(id): Path<Trustlin
 async fn change_write_off<T: Send + 'static>(
     state: AppState,
     id: TrustlineId,
-    change: impl FnOnce(&mut Contacts) -> T + Send + 'static,
+    change: impl FnOnce(&mut LocalSettings) -> T + Send + 'static,
 ) -> Result<T, ApiError> {
-    let AppState { engine, contacts, links, .. } = state;
-    engine.look_up(move |node| links.find_link(node, id)).await?;
+    let AppState { engine, local_settings, links, .. } = state;
+    engine.read_uncommitted(move |node| links.find_link(node, id)).await?;
     // In a task, so that a client that disconnects cannot leave the engine and the ledger different.
     let task = tokio::spawn(async move {
-        let result = contacts.update(move |contacts| Ok::<_, ApiError>(change(contacts))).await?;
+        let result = local_settings.update(move |local_settings| Ok::<_, ApiError>(change(local_settings))).await?;
         let now = engine.read_time();
         engine
-            .update(move |node| node.set_trustline_clearing(now, id, !contacts.get().write_offs.contains_key(&id)))
+            .update(move |node| {
+                node.set_trustline_clearing(now, id, !local_settings.get().write_offs.contains_key(&id))
+            })
             .await;
         engine.store_decisions().await;
         Ok(result)

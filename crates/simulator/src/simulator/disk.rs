@@ -7,7 +7,7 @@ use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::{Document, DocumentKey, DocumentRecord, Operation, Position, Queue, Row, RowTable};
 use sinbrook_protocol::lift::{LiftRecord, Split};
 use sinbrook_protocol::storage::{
-    Archive, OutboxRecord, Record, Refusal, RestoredMode, StoredEntry, StoredState, TrustlineRecord, Write,
+    OutboxRecord, Record, Refusal, RestoredMode, StorageReader, StoredEntry, StoredState, TrustlineRecord, Write,
 };
 use sinbrook_protocol::{LinkId, wire};
 
@@ -144,7 +144,7 @@ impl SharedDisk {
     }
 }
 
-impl Archive for SharedDisk {
+impl StorageReader for SharedDisk {
     fn find_document(&self, link: LinkId, key: &DocumentKey) -> Option<DocumentRecord> {
         self.lock().find_document(link, key)
     }

@@ -59,7 +59,7 @@ pub(super) enum Payload {
     Accept(InstanceId),
     Refuse(Box<DuplicateProof>),
     Frame(Frame),
-    Credential(Box<SignedHead>),
+    SignedHeadProof(Box<SignedHead>),
     Close,
 }
 

@@ -8,7 +8,7 @@ use sinbrook_protocol::ledger::{
     Queue, Rejection, Reserve, Row, Setting, Settle, Side, SignedHead, Verdict,
 };
 use sinbrook_protocol::node::{NodeOptions, TrustlineView};
-use sinbrook_protocol::storage::{Archive, StoredEntry, StoredState};
+use sinbrook_protocol::storage::{StorageReader, StoredEntry, StoredState};
 use sinbrook_protocol::wire::{Frame, LedgerMessage, Message, Versions, decode, encode};
 use sinbrook_protocol::{Amount, Identity, LinkId, Node, Signer, Time, TrustlineId};
 use sinbrook_simulator::simulator::{CrashKind, Direction, FaultKind, Options, Simulation, build_invoice};
@@ -458,7 +458,7 @@ fn pings_during_a_sync_share_one_pong() {
 
 pub struct EmptyArchive;
 
-impl Archive for EmptyArchive {
+impl StorageReader for EmptyArchive {
     fn list_spellings(&self, _: LinkId, _: &DocumentKey) -> Vec<String> {
         Vec::new()
     }

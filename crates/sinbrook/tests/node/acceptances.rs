@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use sinbrook_client::ClientError;
 use sinbrook_protocol::{Amount, TrustlineId};
-use sinbrook_store::contacts::Contacts;
+use sinbrook_store::local_settings::LocalSettings;
 
 use crate::data_directory::{edit_contacts, reset_directory, write_backup};
 use crate::disk_faults::DiskFaults;
@@ -79,7 +79,7 @@ fn reconnection_does_not_apply_a_waiting_acceptance() {
         bakery.start();
         mill.start();
         wait_until("the inviter has answered", || {
-            Contacts::load(&bakery.data_directory).unwrap().acceptances.is_empty()
+            LocalSettings::load(&bakery.data_directory).unwrap().acceptances.is_empty()
         });
         assert_eq!(get_granted_limits([&mill, &bakery], trustline), [expected; 2]);
         let message = bakery.run_failing(&["accept", invitation, "--yes"]);
@@ -109,7 +109,7 @@ fn acceptance_applies_at_both_ends_or_neither_after_a_kill_at_any_write() {
             nodes[faulty_index].wait_for_exit();
             nodes[faulty_index].start();
             wait_until("no acceptance waits", || {
-                Contacts::load(&nodes[1].data_directory).unwrap().acceptances.is_empty()
+                LocalSettings::load(&nodes[1].data_directory).unwrap().acceptances.is_empty()
             });
             let limits = get_granted_limits([&nodes[0], &nodes[1]], trustline);
             let has_code = nodes[1].get_trustline(trustline).unwrap().account_code == Some(code);
@@ -141,7 +141,9 @@ fn repeated_invite_prints_an_invitation_that_can_be_accepted() {
 fn change_under_a_wrong_clock_does_not_extend_later_invitations() {
     let mut mill = TestNode::create("Mill");
     let (now, year) = (sinbrook_formats::calendar::read_wall_clock(), 365 * 86_400_000_000);
-    edit_contacts(&mill, |contacts| _ = contacts.superseded_invitations.insert(TrustlineId([1; 16]), now.shift(year)));
+    edit_contacts(&mill, |local_settings| {
+        _ = local_settings.superseded_invitations.insert(TrustlineId([1; 16]), now.shift(year))
+    });
     mill.start();
     for options in [&["invite"][..], &["invite", "--valid-days", "7"]] {
         let expires_at: jiff::Timestamp = mill.run_json(options)["expires_at"].as_str().unwrap().parse().unwrap();
@@ -154,8 +156,8 @@ fn withdrawn_opening_is_not_sent_after_a_restart() {
     let (mut mill, mut bakery) = (TestNode::launch("Mill"), TestNode::create("Bakery"));
     let issued = mill.run_json(&["invite"]);
     mill.stop(Signal::TERM);
-    edit_contacts(&mill, |contacts| {
-        contacts.invitations.values_mut().for_each(|issued| issued.accepted_by = Some(bakery.public_key))
+    edit_contacts(&mill, |local_settings| {
+        local_settings.invitations.values_mut().for_each(|issued| issued.accepted_by = Some(bakery.public_key))
     });
     mill.start();
     wait_until("the opening is queued", || mill.get_status().pending_count == 1);
@@ -204,12 +206,12 @@ fn invitation_of_format_1_changes_no_open_side() {
     open_trustline(&mill, &bakery);
     create_invitation(&mill, &[]);
     mill.stop(Signal::TERM);
-    let mut contacts = Contacts::load(&mill.data_directory).unwrap();
-    let mut issued = contacts.invitations.pop_first().unwrap().1;
+    let mut local_settings = LocalSettings::load(&mill.data_directory).unwrap();
+    let mut issued = local_settings.invitations.pop_first().unwrap().1;
     issued.invitation.extension = None;
     let invitation = issued.invitation.to_string();
-    contacts.invitations.insert(issued.invitation.get_id(), issued);
-    edit_contacts(&mill, |stored| *stored = contacts);
+    local_settings.invitations.insert(issued.invitation.get_id(), issued);
+    edit_contacts(&mill, |stored| *stored = local_settings);
     mill.start();
     assert!(bakery.run_failing(&["accept", &invitation, "--yes"]).contains("closed or changed after"));
 }

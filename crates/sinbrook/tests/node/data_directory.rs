@@ -9,8 +9,8 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use sinbrook_protocol::{Amount, PublicKey, Signer, TrustlineId, wire};
 use sinbrook_store::config::{CONFIG_FILE_NAME, Config, IDENTITY_FILE_NAME, load_identity};
-use sinbrook_store::contacts::Contacts;
 use sinbrook_store::database::{Reader, Store};
+use sinbrook_store::local_settings::LocalSettings;
 
 use crate::disk_faults::DiskFaults;
 use crate::format::{extract_fixture, load_node};
@@ -49,11 +49,11 @@ pub fn reset_directory(node: &TestNode, files: &[(PathBuf, Vec<u8>)]) {
 }
 
 /// Applies `change` to the settings of the stopped `node`.
-pub fn edit_contacts(node: &TestNode, change: impl FnOnce(&mut Contacts)) {
+pub fn edit_contacts(node: &TestNode, change: impl FnOnce(&mut LocalSettings)) {
     let mut store = Store::open(&node.data_directory).unwrap();
-    let mut contacts = Contacts::load(&node.data_directory).unwrap();
-    change(&mut contacts);
-    contacts.save(&mut store).unwrap();
+    let mut local_settings = LocalSettings::load(&node.data_directory).unwrap();
+    change(&mut local_settings);
+    local_settings.save(&mut store).unwrap();
 }
 
 /// Returns whether the ledger of `node` has `address` among those of its peers.
@@ -162,7 +162,7 @@ fn new_key_never_has_old_secrets_after_a_fault_at_any_write() {
             let (is_replaced, is_hit) = faults.inject_fault(action, index, pattern, || is_successful(&node, &replace));
             node.reload_files();
             let has_new_key = read_signing_key(&node) != node.public_key;
-            let has_invitation = !Contacts::load(&node.data_directory).unwrap().invitations.is_empty();
+            let has_invitation = !LocalSettings::load(&node.data_directory).unwrap().invitations.is_empty();
             assert!(has_new_key || !is_replaced, "{pattern} {action} {index}");
             assert!(
                 !has_new_key || (node.config.api_token != old_token && !has_invitation),
@@ -353,8 +353,8 @@ fn files_of_release_0_4_0_move_into_the_ledger_after_a_fault_at_any_write() {
     let archive = extract_fixture("format-5-release.tar.gz");
     let mut node = load_node(&archive, "brewery");
     let (faults, files) = (DiskFaults::install(&mut node), read_files(&node));
-    let old_contacts = serde_json::from_slice(&fs::read(node.data_directory.join("contacts.json")).unwrap()).unwrap();
-    let expected = Contacts { needs_phrase: true, ..old_contacts };
+    let old_settings = serde_json::from_slice(&fs::read(node.data_directory.join("contacts.json")).unwrap()).unwrap();
+    let expected = LocalSettings { needs_phrase: true, ..old_settings };
     assert!(!expected.peer_keys.is_empty() && !expected.confirmed_layouts.is_empty());
     DiskFaults::test_each_fault(|action, index| {
         reset_directory(&node, &files);
@@ -362,7 +362,7 @@ fn files_of_release_0_4_0_move_into_the_ledger_after_a_fault_at_any_write() {
         let (_, is_hit) =
             faults.inject_fault(action, index * 7, "/node", || is_successful(&node, &["replace-key", "--yes"]));
         let reader = Store::open(&node.data_directory).unwrap().open_reader().unwrap();
-        assert_eq!(Contacts::read(&reader).unwrap(), expected, "{action} {index}");
+        assert_eq!(LocalSettings::read(&reader).unwrap(), expected, "{action} {index}");
         let counts = ["ended_documents", "addresses"].map(|section| reader.read_settings(section).unwrap().len());
         assert!(counts == [1, 2] && !reader.is_restored().unwrap(), "{action} {index}: {counts:?}");
         is_hit

@@ -126,7 +126,7 @@ fn used_invitation_does_not_reopen_a_trustline_even_if_only_the_log_remembers_it
     bakery.run_json(&["close", "Mill"]);
     wait_until("the closure is saved", || !bakery.get_trustline(trustline).unwrap().open);
     bakery.stop(Signal::TERM);
-    crate::data_directory::edit_contacts(&bakery, |contacts| contacts.used_invitations.clear());
+    crate::data_directory::edit_contacts(&bakery, |local_settings| local_settings.used_invitations.clear());
     bakery.start();
     wait_until("the trustline is synced", || bakery.get_trustline(trustline).unwrap().synced);
 

@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use sinbrook_protocol::{Amount, TrustlineId};
-use sinbrook_store::contacts::Contacts;
+use sinbrook_store::local_settings::LocalSettings;
 
 use crate::data_directory::{reset_directory, write_backup};
 use crate::invitations::{create_invitation, launch_without_listener};
@@ -41,7 +41,7 @@ fn prepare_acceptance(options: &[&str]) -> ([TestNode; 2], TrustlineId, String) 
 
 fn finish_acceptance(node: &TestNode, inviter: &mut TestNode, trustline: TrustlineId) {
     inviter.start();
-    wait_until("no acceptance waits", || Contacts::load(&node.data_directory).unwrap().acceptances.is_empty());
+    wait_until("no acceptance waits", || LocalSettings::load(&node.data_directory).unwrap().acceptances.is_empty());
     wait_for_agreement(node, inviter, trustline);
 }
 
@@ -116,7 +116,7 @@ fn restore_ends_a_waiting_acceptance_whose_terms_may_have_changed_since() {
     node.stop(Signal::TERM);
     crate::recovery::take_ledger(&node);
     node.run_json(&["restore", &backup]);
-    assert!(Contacts::load(&node.data_directory).unwrap().acceptances.is_empty());
+    assert!(LocalSettings::load(&node.data_directory).unwrap().acceptances.is_empty());
 }
 
 #[test]
@@ -189,7 +189,7 @@ fn acceptance_keeps_a_dial_address_in_place_of_one_that_has_failed() {
     let trustline = node.open_side(&inviter, working_address.as_deref());
     let own_address = node.config.advertised_address.as_deref().unwrap();
     node.run_json(&["accept", &create_invitation(&inviter, &["--peer-address", own_address]), "--yes"]);
-    wait_until("no acceptance waits", || Contacts::load(&node.data_directory).unwrap().acceptances.is_empty());
+    wait_until("no acceptance waits", || LocalSettings::load(&node.data_directory).unwrap().acceptances.is_empty());
     wait_for_agreement(&node, &inviter, trustline);
     let record =
         sinbrook_store::database::Reader::open(&node.data_directory).unwrap().read_trustlines().unwrap().remove(0);

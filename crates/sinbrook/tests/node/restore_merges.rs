@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use rustix::process::Signal;
 use sinbrook_service::signed_total::{TotalError, TotalSum};
 use sinbrook_store::config::{CONFIG_FILE_NAME, Config, IDENTITY_FILE_NAME};
-use sinbrook_store::contacts::Contacts;
+use sinbrook_store::local_settings::LocalSettings;
 
 use crate::data_directory::{is_successful, read_files, read_signing_key, reset_directory, write_backup};
 use crate::disk_faults::DiskFaults;
@@ -128,7 +128,7 @@ fn restore_beside_the_current_key_ends_the_tokens_and_invitations_of_a_replaced_
         assert!(
             config.api_token != old_config.api_token && config.read_only_api_token != old_config.read_only_api_token
         );
-        assert!(Contacts::load(&node.data_directory).unwrap().invitations.is_empty());
+        assert!(LocalSettings::load(&node.data_directory).unwrap().invitations.is_empty());
     }
 }
 

@@ -16,8 +16,8 @@ use tempfile::{NamedTempFile, TempDir};
 
 pub(crate) use self::encryption::open_backup;
 use crate::config::{CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME};
-use crate::contacts::Contacts;
 use crate::database::{self, LEDGER_FILE_NAME, StoreError};
+use crate::local_settings::LocalSettings;
 use crate::phrase::RecoveryPhrase;
 use crate::transfer_archive::{TRANSFERS_FILE_NAME, TransferStoreError, back_up_transfers};
 
@@ -35,7 +35,7 @@ static COPY_LOCK: Mutex<()> = Mutex::new(());
 /// Why a backup cannot be written or restored.
 #[derive(Debug, thiserror::Error)]
 pub enum BackupError {
-    /// The settings or the contacts cannot be read.
+    /// The settings or the local settings cannot be read.
     #[error(transparent)]
     Config(#[from] ConfigError),
     /// A file cannot be read or written.
@@ -118,9 +118,9 @@ fn complete_backup(
 ) -> Result<(NamedTempFile, bool), BackupError> {
     let _copy_lock = COPY_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
     let phrase = write_backup(data_directory, &file)?;
-    let needs_phrase = || match Contacts::load(data_directory) {
+    let needs_phrase = || match LocalSettings::load(data_directory) {
         Err(StoreError::OlderFormat(_)) => Ok(true),
-        result => result.map(|contacts| contacts.needs_phrase),
+        result => result.map(|local_settings| local_settings.needs_phrase),
     };
     if encryption == Encryption::Never || (encryption == Encryption::OncePhraseIsKnown && needs_phrase()?) {
         return Ok((file, false));

@@ -15,7 +15,7 @@ use sinbrook_protocol::{LinkId, Time, TrustlineId, wire};
 use super::StoreError;
 use super::schema::{RECORD_TABLE, RESTORED_MODE_KEY, decode_record};
 use super::transaction::apply_writes;
-use crate::contacts::Contacts;
+use crate::local_settings::LocalSettings;
 use crate::peer_list::convert_peer_list;
 
 const CONTACTS_FILE_NAME: &str = "contacts.json";
@@ -89,12 +89,14 @@ fn import_files(
     let mut values = Vec::new();
     if let Some(text) = read_file(PEER_LIST_FILE_NAME)? {
         values = convert_peer_list(&text);
-        values.extend(Contacts { needs_phrase: true, ..Contacts::default() }.list_changes(&Contacts::default()));
+        values.extend(
+            LocalSettings { needs_phrase: true, ..LocalSettings::default() }.list_changes(&LocalSettings::default()),
+        );
     }
     if let Some(text) = read_file(CONTACTS_FILE_NAME)? {
         let describe_error = |error: serde_json::Error| StoreError::Corrupt(format!("{CONTACTS_FILE_NAME}: {error}"));
-        let contacts: Contacts = serde_json::from_str(&text).map_err(describe_error)?;
-        values.extend(contacts.list_changes(&Contacts::default()));
+        let local_settings: LocalSettings = serde_json::from_str(&text).map_err(describe_error)?;
+        values.extend(local_settings.list_changes(&LocalSettings::default()));
         let Restore { unconfirmed_restore } = serde_json::from_str(&text).map_err(describe_error)?;
         values.extend(unconfirmed_restore.map(|_| (RESTORE_KEY.into(), Some(Vec::new()))));
     }

@@ -16,7 +16,7 @@ use sinbrook_protocol::ledger::{DocumentKey, DocumentKind, DocumentRecord, Posit
 use sinbrook_protocol::lift::{LiftRecord, Split};
 use sinbrook_protocol::recovery::RESTORE_KEY;
 use sinbrook_protocol::storage::{
-    Archive, Record, Refusal, RestoredMode, StoredEntry, StoredState, TrustlineRecord, format_setting_key,
+    Record, Refusal, RestoredMode, StorageReader, StoredEntry, StoredState, TrustlineRecord, format_setting_key,
     get_prefix_end,
 };
 use sinbrook_protocol::{LinkId, Time};
@@ -261,7 +261,7 @@ impl Reader {
         Ok(self.query_records(sql, parameters)?.pop())
     }
 
-    /// See [`Archive::list_spellings`].
+    /// See [`StorageReader::list_spellings`].
     pub fn read_spellings(&self, link: LinkId, key: &DocumentKey) -> Result<Vec<String>, StoreError> {
         let sql = "SELECT number FROM spellings WHERE link = ?1 AND namespace = ?2 AND key = ?3 UNION ALL SELECT ?3";
         self.query_rows(sql, params![link.0, get_namespace(key.issuer, key.kind), key.number], |row| Ok(row.get(0)?))
@@ -294,7 +294,7 @@ impl Reader {
     }
 }
 
-impl Archive for Reader {
+impl StorageReader for Reader {
     fn find_document(&self, link: LinkId, key: &DocumentKey) -> Option<DocumentRecord> {
         let stored = self.find_entry(link, key).unwrap_or_else(|error| stop_process(&error))?;
         let sequence = stored.sequence;

@@ -139,7 +139,7 @@ pub(super) fn dismiss_refusals(connection: &Connection, link: LinkId, document: 
     execute_statement(connection, sql, [encode_identity(link, document)])
 }
 
-/// Indexes the number of `key` for [`Archive::list_spellings`](sinbrook_protocol::storage::Archive::list_spellings).
+/// Indexes the number of `key` for [`StorageReader::list_spellings`](sinbrook_protocol::storage::Archive::list_spellings).
 pub(super) fn insert_spelling(connection: &Connection, link: LinkId, key: &DocumentKey) -> rusqlite::Result<()> {
     let Some(spelling_key) = key.get_spelling_key().filter(|other| other != key) else { return Ok(()) };
     let parameters = params![link.0, get_namespace(key.issuer, key.kind), spelling_key.number, key.number];

@@ -8,7 +8,7 @@ use rusqlite::Connection;
 use rusqlite::config::DbConfig;
 use sinbrook_platform::files::create_private_file;
 use sinbrook_protocol::recovery::LOCATOR_KEY;
-use sinbrook_protocol::storage::{Archive, StoredState, Write, WriteBatch};
+use sinbrook_protocol::storage::{StorageReader, StoredState, Write, WriteBatch};
 use tempfile::NamedTempFile;
 
 use super::log::{Log, read_log};
@@ -112,7 +112,7 @@ impl Store {
     }
 
     /// Returns the core's read access to history.
-    pub fn open_archive(&self) -> Result<Box<dyn Archive>, StoreError> {
+    pub fn open_archive(&self) -> Result<Box<dyn StorageReader>, StoreError> {
         Ok(Box::new(self.open_reader()?))
     }
 

@@ -74,12 +74,12 @@ fn list_labelled_numbers(text: &str) -> Vec<&str> {
     indexes.filter(is_complete).filter(is_labelled).map(|index| words[index]).collect()
 }
 
-/// Returns the results of `look_up` for the phrases of `text` that it knows.
+/// Returns the results of `read_uncommitted` for the phrases of `text` that it knows.
 ///
 /// A phrase consists of whole words, so `1` is found neither in `INV-1` nor in a date, and the longest one wins.
 pub(super) fn find_numbers<T, E>(
     text: &str,
-    mut look_up: impl FnMut(&str) -> Result<Vec<T>, E>,
+    mut read_uncommitted: impl FnMut(&str) -> Result<Vec<T>, E>,
 ) -> Result<Vec<(T, Confidence)>, E> {
     let text = SEPA_TAGS.iter().fold(text.to_owned(), |text, tag| text.replace(tag, " "));
     let words: Vec<_> = split_words(&text).collect();
@@ -103,7 +103,8 @@ pub(super) fn find_numbers<T, E>(
             let number = phrase.trim_end_matches([',', ';']);
             let is_date = is_year(number) && VOCABULARY.find_month(label).is_some();
             let is_prose = count > 1 && !number.contains(char::is_numeric);
-            let found = if is_date || is_prose || number.contains([',', ';']) { Vec::new() } else { look_up(number)? };
+            let found =
+                if is_date || is_prose || number.contains([',', ';']) { Vec::new() } else { read_uncommitted(number)? };
             if !found.is_empty() {
                 let is_alone = label.ends_with([',', ';']) && (number != phrase || count == rest.len());
                 let confidence = rate_number(number, label, is_alone).min(max_confidence);
@@ -116,7 +117,7 @@ pub(super) fn find_numbers<T, E>(
             .into_iter()
             .filter(|part| rate_number(part, "", false) > Confidence::Low)
         {
-            results.extend(look_up(part)?.into_iter().map(|item| (item, Confidence::Medium)));
+            results.extend(read_uncommitted(part)?.into_iter().map(|item| (item, Confidence::Medium)));
         }
         index += 1;
     }

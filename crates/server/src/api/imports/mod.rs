@@ -13,7 +13,7 @@ use sinbrook_formats::import::{
     check_shared_columns, parse_file,
 };
 use sinbrook_reconciliation::import::{ImportOptions, ImportReport};
-use sinbrook_store::contacts::Contacts;
+use sinbrook_store::local_settings::LocalSettings;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -108,7 +108,7 @@ async fn post_imports(
 #[utoipa::path(get, path = "/v1/imports/layouts", tag = "documents",
     responses((status = 200, body = std::collections::BTreeMap<String, String>)))]
 async fn get_layouts(State(state): State<AppState>) -> Json<ConfirmedLayouts> {
-    Json(state.contacts.get().confirmed_layouts.clone())
+    Json(state.local_settings.get().confirmed_layouts.clone())
 }
 
 /// Fails if one of `layouts` needs confirmation, and otherwise remembers the confirmed ones. A preview does neither.
@@ -125,11 +125,11 @@ pub(super) async fn confirm_layouts(
     if confirmations.is_empty() {
         return Ok(());
     }
-    let remember_layouts = move |contacts: &mut Contacts| {
-        contacts.confirmed_layouts.extend(confirmations);
+    let remember_layouts = move |local_settings: &mut LocalSettings| {
+        local_settings.confirmed_layouts.extend(confirmations);
         Ok(())
     };
-    state.contacts.update(remember_layouts).await
+    state.local_settings.update(remember_layouts).await
 }
 
 /// Runs `parse` on another thread, with the body, and `format` with the confirmed layouts and the node's currency.
@@ -140,7 +140,7 @@ pub(super) async fn parse_body<T: Send + 'static>(
     parse: impl FnOnce(&[u8], &FormatOptions) -> Result<T, ApiError> + Send + 'static,
 ) -> Result<T, ApiError> {
     let body = read_body(body).await?;
-    format.confirmed_layouts = state.contacts.get().confirmed_layouts.clone();
+    format.confirmed_layouts = state.local_settings.get().confirmed_layouts.clone();
     format.default_currency = Some(state.config.currency.clone());
     format.own_name.clone_from(&state.config.name);
     state.service.run_file_task(move || parse(&body, &format)).await?

@@ -61,9 +61,13 @@ async fn list_changes(
     if let Some(cursor) = refusals.last().map(get_cursor).or(cursor) {
         entries.page.next_cursor += &format!("{CURSOR_SEPARATOR}{cursor}");
     }
-    let contacts = state.contacts.get();
+    let local_settings = state.local_settings.get();
     let describe_open = move |node: &Node| {
-        describe_refusals(node, &contacts, refusals.into_iter().filter(|(_, refusal)| !is_queued_again(node, refusal)))
+        describe_refusals(
+            node,
+            &local_settings,
+            refusals.into_iter().filter(|(_, refusal)| !is_queued_again(node, refusal)),
+        )
     };
     let described = state.engine.read(describe_open).await;
     Ok(Json(FeedPage { entries, refusals: described.into_iter().map(|(_, refusal)| refusal).collect() }))

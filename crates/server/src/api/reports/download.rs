@@ -113,7 +113,7 @@ impl Download {
             kind: FileKind::Statement,
             allow_stale: self.stale.allow_stale,
             allow_provisional: self.provisional.allow_provisional,
-            is_recovering: state.engine.look_up(sinbrook_service::recovery::may_lack_trustlines).await,
+            is_recovering: state.engine.read_uncommitted(sinbrook_service::recovery::may_lack_trustlines).await,
         };
         let statuses = read_link_statuses(&state).await;
         state.engine.flush().await;

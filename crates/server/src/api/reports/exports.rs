@@ -207,7 +207,8 @@ async fn stream_statement(
         Format::Csv => (FileType::CSV, false),
         Format::Html => (FileType::HTML, false),
     };
-    let (profile, identity, contacts) = (state.config.get_profile(), state.identity.clone(), state.contacts.get());
+    let (profile, identity, local_settings) =
+        (state.config.get_profile(), state.identity.clone(), state.local_settings.get());
     let provisional_from = Some(get_first_provisional_date(read_wall_clock()));
     Download { trustline_id: query.trustline_id, ..Download::new(kind.get_title().into(), file_type, period, stale) }
         .send_export(state, move |&ExportInput { snapshot, ledger, scope, .. }, output| {
@@ -219,7 +220,7 @@ async fn stream_statement(
                 Statement::prepare(snapshot, &profile, scope, |link| snapshot.read_firm_history(ledger, link))?;
             let evidence = match has_evidence.then(|| Evidence::collect(&statement, ledger, &identity)).transpose() {
                 // That firm will never sign a log that names the current key.
-                Err(ReportError::NotSigned(id)) if contacts.write_offs.contains_key(&id) => None,
+                Err(ReportError::NotSigned(id)) if local_settings.write_offs.contains_key(&id) => None,
                 result => result?,
             };
             statement.write(query.format, evidence.as_ref(), output)

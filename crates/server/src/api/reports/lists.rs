@@ -52,12 +52,12 @@ pub(super) async fn read_page<T: Send + 'static>(
     list: impl Fn(&Snapshot, &dyn LedgerReader, Option<Cursor>, usize) -> Result<T, ReportError> + Send + 'static,
 ) -> Result<Json<CheckedPage<T>>, ApiError> {
     let (cursor, limit) = (page.parse_cursor()?, page.get_limit()?);
-    let contacts = state.contacts.get();
+    let local_settings = state.local_settings.get();
     let count_stale_trustlines = move |node: &Node| {
         let views = node.iter_links().map(|link| node.get_trustline(link));
         let covered = views.filter(|view| !view.has_caught_up && trustline_id.is_none_or(|id| id == view.id));
         covered
-            .filter(|view| !contacts.write_offs.contains_key(&view.id))
+            .filter(|view| !local_settings.write_offs.contains_key(&view.id))
             .map(|view| {
                 LinkStatus::from_view(view, node.find_link(view.id).is_some_and(|link| node.is_log_current(link)))
             })
@@ -65,7 +65,8 @@ pub(super) async fn read_page<T: Send + 'static>(
             .count()
             .max((trustline_id.is_none() && node.iter_links().next().is_none() && may_lack_trustlines(node)).into())
     };
-    let (books, stale_trustline_count) = (state.books.clone(), state.engine.look_up(count_stale_trustlines).await);
+    let (books, stale_trustline_count) =
+        (state.books.clone(), state.engine.read_uncommitted(count_stale_trustlines).await);
     let query = move |ledger: &Reader| {
         let page = books.run_query(ledger, |snapshot| list(snapshot, ledger, cursor, limit))?;
         Ok(Json(CheckedPage { page, stale_trustline_count }))
@@ -201,17 +202,18 @@ pub async fn read_attention(
     limit: usize,
 ) -> Result<Page<AttentionItem>, ApiError> {
     let (own_key, statuses) = (state.identity.get_public_key(), read_link_statuses(state).await);
-    let is_restored = state.engine.look_up(sinbrook_protocol::Node::is_restored).await;
-    let (contacts, duplicate_detected_at) = (state.contacts.get(), *state.endpoint.duplicate_detected_at.borrow());
+    let is_restored = state.engine.read_uncommitted(sinbrook_protocol::Node::is_restored).await;
+    let (local_settings, duplicate_detected_at) =
+        (state.local_settings.get(), *state.endpoint.duplicate_detected_at.borrow());
     let query = move |ledger: &Reader| {
         let node = NodeStatus {
             now: read_wall_clock(),
             is_restored,
             duplicate_detected_at,
-            withdrawals: &contacts.forced_withdrawals,
+            withdrawals: &local_settings.forced_withdrawals,
         };
         let mut trustlines = Trustline::from_records(own_key, ledger.read_trustlines()?);
-        Trustline::set_account_codes(&mut trustlines, &contacts.account_codes);
+        Trustline::set_account_codes(&mut trustlines, &local_settings.account_codes);
         Ok(attention::list_attention(ledger, &trustlines, &statuses, node, &filter, cursor, limit)?)
     };
     state.read_ledger(query).await

@@ -10,7 +10,7 @@ use axum::http::StatusCode;
 pub(super) use lists::read_attention;
 use sinbrook_protocol::Node;
 use sinbrook_protocol::node::PeerClearing;
-use sinbrook_reports::{Absence, LinkStatus, ReportError};
+use sinbrook_reports::{LinkStatus, PeerOutage, ReportError};
 pub(super) use spool::send_file;
 use utoipa_axum::router::OpenApiRouter;
 
@@ -22,18 +22,18 @@ pub(crate) fn build_router() -> OpenApiRouter<AppState> {
 
 /// Returns the status of every link, indexed by link.
 async fn read_link_statuses(state: &AppState) -> Vec<LinkStatus> {
-    let (contacts, peers) = (state.contacts.get(), state.peers.clone());
+    let (local_settings, peers) = (state.local_settings.get(), state.peers.clone());
     let now = state.engine.read_time();
     let read_status = move |node: &Node, link| {
         let view = node.get_trustline(link);
         let connection = (!view.is_connected).then(|| peers.get_connection(view.record.peer_key));
         LinkStatus {
             absence: connection
-                .map(|status| Absence { since: status.since, cause: status.message.unwrap_or_default() }),
+                .map(|status| PeerOutage { since: status.since, cause: status.message.unwrap_or_default() }),
             lost_entry_count: node.find_lost_entry_count(link),
             only_relay: peers.find_only_relay(view.record.peer_key),
-            block_note: contacts.find_block(&view).and_then(|block| block.note.clone()),
-            is_written_off: contacts.write_offs.contains_key(&view.id),
+            block_note: local_settings.find_block(&view).and_then(|block| block.note.clone()),
+            is_written_off: local_settings.write_offs.contains_key(&view.id),
             has_other_version: node.get_peer_clearing(link) == Some(PeerClearing::OtherVersion),
             clock_difference: node.get_clock_difference(now, link),
             peer_clock_lag: node.get_peer_clock_lag(now, link),
@@ -48,7 +48,7 @@ async fn read_link_statuses(state: &AppState) -> Vec<LinkStatus> {
         }
         statuses
     };
-    state.engine.look_up(read_statuses).await
+    state.engine.read_uncommitted(read_statuses).await
 }
 
 impl From<ReportError> for ApiError {

@@ -252,7 +252,7 @@ impl Host {
                 Output::Disconnect(link, reason) => self.handle_disconnect(link, reason),
                 Output::Reply(request, result) => self.handle_reply(request, result),
                 Output::Barrier(_) => has_drained = true,
-                Output::Credential(link, head) => self.send_credential(self.slots_by_link[link.get_index()], head),
+                Output::SignedHeadProof(link, head) => self.send_credential(self.slots_by_link[link.get_index()], head),
                 Output::DataLoss(_) => self.schedule_confirmation(),
                 Output::SettingsRecovered => self.apply_recovered_settings(),
                 Output::Duplicate(..) => {}

@@ -207,7 +207,11 @@ impl Host {
     }
 
     pub(super) fn send_credential(&mut self, slot: u32, credential: SignedHead) {
-        self.send_packet(slot, self.neighbours[slot as usize].connection, Payload::Credential(Box::new(credential)));
+        self.send_packet(
+            slot,
+            self.neighbours[slot as usize].connection,
+            Payload::SignedHeadProof(Box::new(credential)),
+        );
     }
 
     pub(super) fn inject_messages(&mut self, slot: u32, messages: Vec<Message>) {
@@ -246,12 +250,12 @@ impl Host {
             Payload::Accept(_) => self.send_packet(slot, connection, Payload::Close),
             Payload::Frame(frame) if is_current => self.receive_frame(slot, frame),
             Payload::Frame(_) if self.node.is_some() => self.send_packet(slot, connection, Payload::Close),
-            Payload::Credential(credential) if is_current => {
+            Payload::SignedHeadProof(credential) if is_current => {
                 let end = self.node.as_mut().zip(self.neighbours[slot as usize].link);
                 end.into_iter().for_each(|(node, link)| node.handle_credential(link, *credential));
             }
             Payload::Close if is_current => self.end_connection(slot, true),
-            Payload::Dial(..) | Payload::Frame(_) | Payload::Credential(_) | Payload::Close => {}
+            Payload::Dial(..) | Payload::Frame(_) | Payload::SignedHeadProof(_) | Payload::Close => {}
         }
     }
 

@@ -5,7 +5,7 @@ use sinbrook_protocol::ledger::KeyPolicy;
 use sinbrook_protocol::node::TrustlineView;
 use sinbrook_protocol::{PublicKey, TrustlineId};
 
-use super::Contacts;
+use super::LocalSettings;
 
 /// The decisions about one peer.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -43,7 +43,7 @@ impl PeerKeys {
     }
 }
 
-impl Contacts {
+impl LocalSettings {
     /// Returns whether the firm with `own_key` has blocked `signing_key`, or has approved another key in its place.
     pub fn is_key_refused(&self, own_key: PublicKey, signing_key: PublicKey) -> bool {
         let as_first_key = self.peer_keys.get(&TrustlineId::from_keys(own_key, signing_key));

@@ -1,4 +1,4 @@
-//! [`Contacts`] as settings of the ledger: one for each key of a map, and one for each other field. Values are JSON.
+//! [`LocalSettings`] as settings of the ledger: one for each key of a map, and one for each other field. Values are JSON.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde_json::{Map, Value};
 use sinbrook_protocol::storage::format_setting_key;
 
-use super::Contacts;
+use super::LocalSettings;
 use crate::database::{Reader, StoreError};
 
 const SECTION: &str = "contacts";
@@ -46,7 +46,7 @@ fn encode_value(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("every map key is a string")
 }
 
-impl Contacts {
+impl LocalSettings {
     /// Returns the records that differ from those of `old`.
     pub fn list_changes(&self, old: &Self) -> Vec<Change> {
         macro_rules! compare_fields {
@@ -81,7 +81,7 @@ impl Contacts {
         )
     }
 
-    /// Reads the contacts of the ledger that `reader` has open.
+    /// Reads the local settings of the ledger that `reader` has open.
     pub fn read(reader: &Reader) -> Result<Self, StoreError> {
         let describe_error = |error: serde_json::Error| StoreError::Corrupt(format!("a setting is malformed: {error}"));
         let mut fields = Map::new();

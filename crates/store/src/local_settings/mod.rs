@@ -32,7 +32,7 @@ const MAX_LABEL_BYTES: usize = 200;
 /// The settings of a firm. Its JSON is also that of `contacts.json` of the releases up to 0.4.0.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
-pub struct Contacts {
+pub struct LocalSettings {
     /// Each peer's code in the firm's accounting system. Codes are unique, ignoring letter case.
     pub account_codes: BTreeMap<TrustlineId, String>,
     /// The layouts of CSV files that the owner has confirmed.
@@ -91,7 +91,7 @@ pub struct WriteOff {
     pub note: Option<String>,
 }
 
-impl Contacts {
+impl LocalSettings {
     /// Adds `withdrawal` unless it is known, and forgets the oldest beyond [`MAX_FORCED_WITHDRAWALS`].
     pub fn add_forced_withdrawal(&mut self, withdrawal: ForcedWithdrawal) {
         if !self.forced_withdrawals.contains(&withdrawal) {
@@ -100,12 +100,12 @@ impl Contacts {
         }
     }
 
-    /// Reads the contacts of the ledger in `data_directory`.
+    /// Reads the local settings of the ledger in `data_directory`.
     pub fn load(data_directory: &Path) -> Result<Self, StoreError> {
         Self::read(&Reader::open(data_directory)?)
     }
 
-    /// Stores the contacts in the ledger of `store`, whose node is stopped.
+    /// Stores the local settings in the ledger of `store`, whose node is stopped.
     pub fn save(&self, store: &mut Store) -> Result<(), StoreError> {
         let (changes, stamp) = (self.list_changes(&Self::read(&store.open_reader()?)?), read_wall_clock());
         let writes = changes.into_iter().map(|(key, value)| Write::Record(Record { key, stamp, value }.into()));
