@@ -47,24 +47,33 @@ impl TaskQueue {
     }
 }
 
-/// Runs `admit` for each connection that has sent a byte, at most `max_admissions` at once.
-///
-/// `admit` must return once it has refused the connection or handed it on.
+/// Like [`admit_connections`], for each connection of `listener` that has sent a byte.
 pub async fn accept_connections<F: Future<Output = io::Result<()>> + Send + 'static>(
     listener: TcpListener,
     kind: SocketKind,
     max_admissions: usize,
-    admit: impl Fn(TcpStream) -> F,
+    admit: impl Fn(TcpStream, SocketAddr) -> F,
 ) {
-    let (sender, mut readable_streams) = mpsc::channel(1);
-    let run_admissions = async move {
-        let mut admissions = TaskQueue::new(max_admissions);
-        while let Some((stream, address)) = readable_streams.recv().await {
-            let log_error = move |error| tracing::debug!(%address, "inbound connection failed: {error}");
-            admissions.spawn_task(admit(stream).unwrap_or_else(log_error)).await;
-        }
-    };
-    tokio::join!(wait_for_first_bytes(listener, kind, sender), run_admissions);
+    let (sender, readable_streams) = mpsc::channel(1);
+    tokio::join!(
+        wait_for_first_bytes(listener, kind, sender),
+        admit_connections(readable_streams, max_admissions, admit)
+    );
+}
+
+/// Runs `admit` for each of `connections`, at most `max_admissions` at once.
+///
+/// `admit` must return once it has refused the connection or handed it on.
+pub async fn admit_connections<S, F: Future<Output = io::Result<()>> + Send + 'static>(
+    mut connections: mpsc::Receiver<(S, SocketAddr)>,
+    max_admissions: usize,
+    admit: impl Fn(S, SocketAddr) -> F,
+) {
+    let mut admissions = TaskQueue::new(max_admissions);
+    while let Some((stream, address)) = connections.recv().await {
+        let log_error = move |error| tracing::debug!(%address, "inbound connection failed: {error}");
+        admissions.spawn_task(admit(stream, address).unwrap_or_else(log_error)).await;
+    }
 }
 
 /// Passes each connection to `sender` once it is readable. A silent one costs little but a file descriptor, so many of

@@ -2,4 +2,6 @@
 
 pub mod descriptors;
 pub mod files;
+#[cfg(unix)]
+pub mod hosting;
 pub mod random;

@@ -2,5 +2,6 @@
 
 pub mod api;
 pub mod backup_schedule;
+pub mod hosted;
 pub mod process;
 mod recovery_events;

@@ -22,6 +22,7 @@ use sinbrook_engine::transport::PeerTable;
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_platform::descriptors::{MIN_FILE_LIMIT, get_file_limit};
 use sinbrook_platform::files::{read_text_file, remove_temporary_files};
+use sinbrook_platform::hosting::limit_own_process;
 use sinbrook_protocol::{Node, Signer};
 use sinbrook_service::recovery::build_recovery_options;
 use sinbrook_sqlite::temporary_files::set_temporary_directory;
@@ -35,6 +36,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::api::{AppState, serve_api};
 use crate::backup_schedule::follow_backup_schedule;
+use crate::hosted::{HostChannel, Hosting, create_client_queue};
 use crate::recovery_events::follow_recovery;
 
 /// How long a new process waits for a killed one to release the data directory and the ports.
@@ -85,19 +87,25 @@ pub enum RunError {
 }
 
 /// The settings of one run that are not in `config.toml`.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct RunOptions {
     /// The process dies with its parent, SIGUSR1 cuts it off from its peers, and SIGUSR2 reconnects it.
     ///
     /// Test networks use this to leave no process behind, and to isolate a node without privileges. It is off by
     /// default because a firm's node must outlive its shell. See `journal/runtime.md`, "Isolation".
     pub is_supervised: bool,
+    /// Present if the parent process is a host. The node dies with it.
+    pub hosting: Option<Hosting>,
 }
 
 /// Runs the node in `data_directory` until SIGTERM, SIGINT or SIGHUP, or until it cannot write its ledger.
 pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<(), RunError> {
-    if options.is_supervised {
+    if options.is_supervised || options.hosting.is_some() {
         set_parent_process_death_signal(Some(Signal::KILL)).map_err(io::Error::from)?;
+    }
+    if let Some(hosting) = &options.hosting {
+        limit_own_process(hosting.max_memory_bytes, hosting.max_file_bytes)?;
+        ThreadPriority::disable_boosts();
     }
     // The lock precedes every read that counts, and lasts across restarts.
     let is_in_use = |error: &StoreError| matches!(error, StoreError::InUse(_));
@@ -119,7 +127,7 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<(), RunErr
             // A blocking thread would inherit the boost of the HTTP thread.
             .on_thread_start(move || _ = setpriority_process(None, nice))
             .build()?;
-        let must_restart = runtime.block_on(serve_node(data_directory, directory_lock.try_clone()?, options));
+        let must_restart = runtime.block_on(serve_node(data_directory, directory_lock.try_clone()?, &options));
         runtime.shutdown_background();
         remove_temporary_files(data_directory);
         if !must_restart? {
@@ -135,7 +143,7 @@ pub fn raise_open_file_limit() -> io::Result<()> {
 }
 
 /// Runs the node until it stops, and returns whether it must start again.
-async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOptions) -> Result<bool, RunError> {
+async fn serve_node(data_directory: &Path, directory_lock: File, options: &RunOptions) -> Result<bool, RunError> {
     let (stop_signal, exit_signal) = (watch_stop_signals()?, watch_stop_signals()?);
     // With a handler, a write beyond the file size limit fails with an error instead of killing the process.
     drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
@@ -152,7 +160,8 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     let api_listener = bind_port("api_address", config.api_address)?;
 
     let public_key = identity.get_public_key();
-    let peers = Arc::new(PeerTable::new(peer_list, public_key, &config));
+    let host_address = options.hosting.as_ref().map(|hosting| hosting.advertised_address.clone());
+    let peers = Arc::new(PeerTable::new(peer_list, public_key, &config).with_host(host_address));
     let ((dial_sender, dial_requests), (event_sender, recovery_events)) =
         (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let key_text = read_text_file(&data_directory.join(IDENTITY_FILE_NAME)).map_err(ConfigError::from)?;
@@ -194,7 +203,7 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     let must_catch_up = identity.get_signing_key() != public_key || handle.read_uncommitted(may_lack_entries).await;
     tokio::spawn(announce_profile(handle.clone(), config.get_profile(), must_catch_up));
     tracing::info!(name = config.name, %public_key, api_url = config.get_api_url(), "the node is running");
-    let state = AppState::new(handle.clone(), config, data_directory, identity, endpoint.clone());
+    let mut state = AppState::new(handle.clone(), config, data_directory, identity, endpoint.clone());
     state.service.convert_transfers().await;
     if let Some(directory) = &state.config.backup_directory {
         tokio::spawn(follow_backup_schedule(state.clone(), data_directory.join(directory)));
@@ -209,6 +218,11 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     if let Some(listener) = peer_listener {
         tokio::spawn(endpoint.clone().accept_peers(listener));
     }
+    let (client_sender, passed_clients) = create_client_queue();
+    state.host = options.hosting.as_ref().map(HostChannel::open).transpose()?;
+    if let Some(host) = state.host.clone() {
+        tokio::spawn(host.accept_connections(endpoint.clone(), client_sender));
+    }
     let stop_or_restart = select(Box::pin(stop_signal), Box::pin(state.restart_signal.clone().notified_owned()));
     tokio::spawn(async move {
         // The lifts drain beside the requests, so that the two timeouts do not add up.
@@ -219,7 +233,7 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
             stop_sender.send(()).ok();
             engine.drain_lifts().await;
         });
-        serve_api(api_listener, state.clone(), stop_notice.map(drop)).await;
+        serve_api(api_listener, passed_clients, state.clone(), stop_notice.map(drop)).await;
         tracing::debug!("the API has stopped");
         endpoint.drain_relay().await;
         drain.await.ok();
@@ -242,7 +256,8 @@ fn load_settings(store: &mut Store, config: &Config) -> Result<(LocalSettings, P
     Ok((local_settings, PeerList::read(&reader)?))
 }
 
-fn watch_stop_signals() -> io::Result<impl Future<Output = ()>> {
+/// Returns a future that ends at SIGTERM, SIGINT or SIGHUP.
+pub fn watch_stop_signals() -> io::Result<impl Future<Output = ()>> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // A handler would undo `nohup`.
     let mut hangup =

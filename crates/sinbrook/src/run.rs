@@ -23,7 +23,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     // An unwritable log must not stop the node.
     let logger = tracing_subscriber::fmt().with_writer(|| LogWriter).log_internal_errors(false);
     logger.with_target(false).with_max_level(arguments.log_level).init();
-    let result = run_node(&arguments.data_directory, RunOptions { is_supervised: arguments.supervised });
+    let result = run_node(&arguments.data_directory, RunOptions { is_supervised: arguments.supervised, hosting: None });
     if result.is_err() && !is_log_writable() {
         std::process::exit(1);
     }

@@ -28,8 +28,8 @@ pub struct HeartbeatRound {
 /// Returns the numbers of silent rounds at which `connection` gets a heartbeat, and at which it is closed.
 fn get_silence_limits(connection: &Connection) -> (u8, u8) {
     match connection.path {
-        ConnectionPath::Dialed(_) if connection.is_relayed() => (1, 2),
-        ConnectionPath::Dialed(_) => (2, 4),
+        ConnectionPath::Dialed { .. } if connection.is_relayed() => (1, 2),
+        ConnectionPath::Dialed { .. } => (2, 4),
         ConnectionPath::Accepted | ConnectionPath::Callback { .. } => (3, 5),
     }
 }

@@ -101,7 +101,8 @@ impl Links {
         if !self.is_isolated {
             connection.flush().ok();
         }
-        let dialed_address = if let ConnectionPath::Dialed(address) = connection.path { Some(address) } else { None };
+        let dialed_address =
+            if let ConnectionPath::Dialed { address, .. } = connection.path { Some(address) } else { None };
         self.get_dial_state(link).record_end(now, dialed_address, connection.started_at.elapsed(), is_timeout);
     }
 

@@ -68,7 +68,7 @@ impl Engine {
         }
         let relay_address = connection.path.get_relay_address().map(String::from);
         let relayed_address = match &connection.path {
-            ConnectionPath::Dialed(address) if connection.is_relayed() => Some(address.clone()),
+            ConnectionPath::Dialed { address, .. } if connection.is_relayed() => Some(address.clone()),
             _ => None,
         };
         match self.links.attach_connection(self.clock.read_time(), link, connection) {

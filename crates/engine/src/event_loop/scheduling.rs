@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -10,6 +11,9 @@ use sinbrook_protocol::discovery::RunQueue;
 
 /// The nice levels by which a boost raises a thread, which multiplies its weight by 28.
 const BOOST_LEVELS: i32 = 15;
+
+/// Set in a hosted process, in which a flood of requests must not take the cores from the other firms.
+static IS_BOOST_DISABLED: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static PRIORITY: ThreadPriority = ThreadPriority {
@@ -41,6 +45,11 @@ impl ThreadPriority {
         PRIORITY.with(Self::clone)
     }
 
+    /// Makes every later boost in this process do nothing.
+    pub fn disable_boosts() {
+        IS_BOOST_DISABLED.store(true, Ordering::Relaxed);
+    }
+
     /// Raises the priority, from any thread.
     pub fn start_boost(&self) -> PriorityGuard {
         self.apply_change(1);
@@ -58,6 +67,7 @@ impl ThreadPriority {
         let (count, nice) = &mut *self.state.lock().expect("no holder of the lock panics");
         *count += change;
         match (change, *count) {
+            _ if IS_BOOST_DISABLED.load(Ordering::Relaxed) => {}
             (1, 1) => {
                 *nice = getpriority_process(Some(self.thread_id)).unwrap_or(*nice);
                 setpriority_process(Some(self.thread_id), *nice - BOOST_LEVELS).ok();

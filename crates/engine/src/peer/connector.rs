@@ -18,7 +18,7 @@ use super::handshake::{HANDSHAKE_TIMEOUT, Stream, read_message, split_stream, wr
 use super::keys::Peer;
 use super::race::{connect_host, race_attempts};
 use super::relay::{CALLBACK_TIMEOUT, ForwardResult};
-use super::{AdmissionRequest, Endpoint, socket};
+use super::{AdmissionRequest, Endpoint, socket, tls};
 use crate::event_loop::ThreadPriority;
 use crate::transport::{DisconnectionCause, ForwardError};
 
@@ -91,11 +91,12 @@ impl Endpoint {
             };
             return connect_host(address, |error| error.into(), &|ip_address| connect(ip_address).boxed()).await;
         };
-        let socket = connect_host(relay_address, convert_relay_error, &|ip_address| {
+        let (socket, is_hosted) = connect_host(relay_address, convert_relay_error, &|ip_address| {
             self.request_session(ip_address, key).boxed()
         })
         .await?;
-        self.authenticate_peer(socket, expected_key.or(Some(key))).await
+        let (stream, peer) = self.authenticate_peer(socket, expected_key.or(Some(key))).await?;
+        Ok((stream, Peer { is_hosted, ..peer }))
     }
 
     async fn authenticate_peer(
@@ -115,20 +116,24 @@ impl Endpoint {
         }
     }
 
-    /// Returns a socket whose bytes the relay exchanges with `target_key`. The relay's own key does not matter, because
-    /// the next handshake proves who is at the other end.
-    async fn request_session(&self, relay_address: SocketAddr, target_key: PublicKey) -> Result<TcpStream, DialError> {
+    /// Returns a socket whose bytes the relay exchanges with `target_key`, and whether the relay is that firm's host.
+    /// The relay's own key does not matter, because the next handshake proves who is at the other end.
+    async fn request_session(
+        &self,
+        relay_address: SocketAddr,
+        target_key: PublicKey,
+    ) -> Result<(TcpStream, bool), DialError> {
         let exchange = async {
             let (mut stream, _) =
                 self.start_tls(&self.relay_connector, socket::connect_socket(relay_address).await?).await?;
-            let called_at = Instant::now();
+            let (called_at, is_host) = (Instant::now(), stream.get_ref().1.alpn_protocol() == Some(tls::HOST_PROTOCOL));
             write_message(&mut stream, &AdmissionRequest::Forward { target_key }).await?;
             io::Result::Ok(match timeout(HANDSHAKE_TIMEOUT, read_message::<ForwardResult>(&mut stream)).await?? {
                 // An earlier release gives this answer also after it has waited for a connected partner.
                 Err(ForwardError::NotConnected) if called_at.elapsed() >= CALLBACK_TIMEOUT => {
                     Err(ForwardError::NoCallback)
                 }
-                result => result.map(|()| split_stream(stream).0),
+                result => result.map(|()| (split_stream(stream).0, is_host)),
             })
         };
         Ok(exchange.await.map_err(convert_relay_error)?.map_err(DisconnectionCause::from)?)

@@ -1,6 +1,7 @@
 //! From a TCP stream to a connection of a trustline.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use sinbrook_protocol::node::InstanceId;
 use sinbrook_protocol::{Digest, Identity, LinkId, Node, PublicKey, Signer, Time, TrustlineId, wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -22,7 +23,7 @@ use super::keys::{Introduction, Peer};
 use super::{Relay, socket, tls};
 use crate::event_loop::{EngineHandle, ThreadPriority};
 use crate::invitation::Invitations;
-use crate::listener::accept_connections;
+use crate::listener::{accept_connections, admit_connections};
 use crate::transport::{
     Connection, ConnectionPath, DialTarget, DisconnectionCause, LENGTH_BYTES, PeerTable, decode_length, encode_message,
 };
@@ -104,6 +105,7 @@ impl Endpoint {
         let (client_config, server_config) = tls::build_configs(identity);
         let mut relay_config = client_config.clone();
         relay_config.alpn_protocols = tls::list_protocols(false);
+        relay_config.alpn_protocols.push(tls::HOST_PROTOCOL.into());
         Self {
             engine,
             peers: invitations.peers.clone(),
@@ -144,7 +146,8 @@ impl Endpoint {
             })?;
             let instance = self.read_instance_result(&mut stream).await?;
             self.check_instance_runs(&stream, link, instance).await?;
-            Ok(self.attach_stream(link, peer, instance, stream, ConnectionPath::Dialed(address.into())).await?)
+            let path = ConnectionPath::Dialed { address: address.into(), is_hosted: peer.is_hosted };
+            Ok(self.attach_stream(link, peer, instance, stream, path).await?)
         };
         let result = timeout(HANDSHAKE_TIMEOUT, handshake).await;
         if let Err(_) | Ok(Err(DialError { cause: DisconnectionCause::Unreachable, .. })) = result {
@@ -155,8 +158,14 @@ impl Endpoint {
 
     /// Accepts peers until the runtime stops.
     pub async fn accept_peers(self: Arc<Self>, listener: TcpListener) {
-        let admit = |stream| self.clone().accept_peer(stream, ConnectionPath::Accepted, None);
+        let admit = |stream, _| self.clone().accept_peer(stream, ConnectionPath::Accepted, None);
         accept_connections(listener, SocketKind::Peer, MAX_INBOUND_HANDSHAKES, admit).await;
+    }
+
+    /// Accepts the peers whose `connections` this node's host has passed to it.
+    pub async fn accept_passed_peers(self: Arc<Self>, connections: mpsc::Receiver<(TcpStream, SocketAddr)>) {
+        let admit = |stream, _| self.clone().accept_peer(stream, ConnectionPath::Accepted, None);
+        admit_connections(connections, MAX_INBOUND_HANDSHAKES, admit).await;
     }
 
     /// Admits or refuses an inbound connection. A relayed one must prove the `caller_key` that the relay has admitted.

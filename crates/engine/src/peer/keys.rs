@@ -33,6 +33,8 @@ pub(super) struct Peer {
     pub signing_key: PublicKey,
     /// Whether the claim counts.
     pub status: KeyStatus,
+    /// This node has dialed the shared port of its host.
+    pub is_hosted: bool,
 }
 
 fn build_revocation_message(first_key: PublicKey, signing_key: PublicKey) -> Vec<u8> {
@@ -107,7 +109,7 @@ impl Endpoint {
             }
             status => status,
         };
-        Ok(Peer { first_key, signing_key, status })
+        Ok(Peer { first_key, signing_key, status, is_hosted: false })
     }
 
     /// Approves the replaced key with which an accepted `peer` opens its first trustline with this firm.

@@ -14,6 +14,7 @@
 mod connector;
 mod dialer;
 mod handshake;
+mod host_port;
 mod instances;
 mod invitations;
 mod keys;
@@ -30,6 +31,7 @@ mod tls;
 pub use dialer::run_dialer;
 use handshake::AdmissionRequest;
 pub use handshake::Endpoint;
+pub use host_port::accept_hosted_calls;
 pub use locator::fetch_locator;
 pub use relay::Relay;
 pub use socket::{bind_listener, configure_stream};

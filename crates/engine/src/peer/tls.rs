@@ -18,9 +18,11 @@ use rustls::{
 use sinbrook_protocol::{Identity, PublicKey, Signature, Signer};
 
 /// Names the version of the messages that precede the first frame.
-const APPLICATION_PROTOCOL: &[u8] = b"sinbrook/2";
+pub const APPLICATION_PROTOCOL: &[u8] = b"sinbrook/2";
 /// The same after an exchange of introductions, which a firm with a replaced key needs.
 pub const INTRODUCTION_PROTOCOL: &[u8] = b"sinbrook/2+introduction";
+/// Selected by the shared port of a host, which passes the socket on and so is no relay.
+pub const HOST_PROTOCOL: &[u8] = b"sinbrook/2+host";
 /// That of release 0.1.0. A listener selects it only to learn which peer needs an upgrade.
 pub const FIRST_PROTOCOL: &[u8] = b"sinbrook/1";
 /// The DER of an Ed25519 SubjectPublicKeyInfo up to the key (RFC 8410, section 4).

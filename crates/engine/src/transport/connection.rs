@@ -27,8 +27,13 @@ const MAX_ANNOUNCEMENT_BURST: u32 = 16;
 pub enum ConnectionPath {
     /// The peer dialed this node's port.
     Accepted,
-    /// This node dialed that address, which is direct or relayed.
-    Dialed(String),
+    /// This node dialed.
+    Dialed {
+        /// The address, in either form.
+        address: String,
+        /// The address names the peer's host, which has passed the socket on.
+        is_hosted: bool,
+    },
     /// The peer dialed a relay of this node.
     Callback {
         /// The partner that relays.
@@ -42,8 +47,8 @@ impl ConnectionPath {
     /// Returns the `host:port` of the relay that forwards the connection.
     pub fn get_relay_address(&self) -> Option<&str> {
         match self {
-            Self::Accepted => None,
-            Self::Dialed(address) => parse_relayed_address(address).map(|(_, relay_address)| relay_address),
+            Self::Accepted | Self::Dialed { is_hosted: true, .. } => None,
+            Self::Dialed { address, .. } => parse_relayed_address(address).map(|(_, relay_address)| relay_address),
             Self::Callback { relay_address, .. } => Some(relay_address),
         }
     }

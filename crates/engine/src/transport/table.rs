@@ -43,6 +43,8 @@ struct Peers {
 /// The addresses and the connection state of every peer. The engine, the dialer and the API share it.
 pub struct PeerTable {
     own_key: PublicKey,
+    /// The `host:port` of this node's host, which it lists as its first relay.
+    host_address: Option<String>,
     peers: Mutex<Peers>,
     own_announcement: watch::Sender<AddressAnnouncement>,
     /// Changes when the user gives a known peer a new address, or changes which of its keys is accepted.
@@ -59,10 +61,18 @@ impl PeerTable {
         };
         let table = Self {
             own_key,
+            host_address: None,
             peers: Mutex::new(Peers { list, states: BTreeMap::new(), moved_relays: Vec::new() }),
             own_announcement: watch::Sender::new(announcement),
             address_signal: watch::Sender::new(()),
         };
+        table.select_relays();
+        table
+    }
+
+    /// Returns the table of a node that peers reach through the shared port `host_address`, if that is given.
+    pub fn with_host(self, host_address: Option<String>) -> Self {
+        let table = Self { host_address, ..self };
         table.select_relays();
         table
     }
@@ -270,9 +280,10 @@ impl PeerTable {
                 Some(((!is_connected, !own.relays.contains(address), id), address.clone()))
             };
             let ranking: BTreeMap<_, _> = peers.list.get_records().iter().filter_map(rank_relay).collect();
-            let chosen: BTreeMap<_, _> =
-                ranking.into_iter().take(MAX_RELAYS).map(|((.., id), address)| (id, address)).collect();
-            std::mem::replace(&mut own.relays, chosen.into_values().collect()) != own.relays
+            let best = ranking.into_iter().take(MAX_RELAYS - usize::from(self.host_address.is_some()));
+            let chosen = BTreeMap::from_iter(best.map(|((.., id), address)| (id, address)));
+            let relays = self.host_address.iter().cloned().chain(chosen.into_values()).collect();
+            std::mem::replace(&mut own.relays, relays) != own.relays
         });
     }
 

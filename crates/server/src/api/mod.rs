@@ -46,6 +46,7 @@ pub use batch::{Batch, BatchResult, MAX_BATCH_ITEMS, UnparsedBatch};
 pub use error::{ApiError, ErrorBody, ErrorDetail};
 pub use extract::{Json, Path, Query, RawBody};
 pub use page::PageQuery;
+pub use server::configure_api_stream;
 pub(crate) use server::serve_api;
 use sinbrook_engine::event_loop::EngineHandle;
 use sinbrook_engine::peer::Endpoint;
@@ -96,6 +97,8 @@ pub struct AppState {
     pub(crate) restart_signal: Arc<tokio::sync::Notify>,
     /// The state of the daily backups, if the node writes them.
     pub(crate) backup_status: watch::Sender<Option<crate::backup_schedule::BackupStatus>>,
+    /// Present if the node runs under `sinbrook host`.
+    pub host: Option<crate::hosted::HostChannel>,
     limits: limits::Limits,
 }
 
@@ -130,6 +133,7 @@ impl AppState {
             endpoint,
             restart_signal: Arc::default(),
             backup_status: watch::Sender::new(None),
+            host: None,
             limits: limits::Limits::new(),
             links,
             engine,

@@ -5,10 +5,13 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::extract::ConnectInfo;
 use axum::http::{HeaderValue, Request, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
@@ -17,17 +20,19 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
-use sinbrook_engine::listener::accept_connections;
+use sinbrook_engine::listener::{accept_connections, admit_connections};
 use sinbrook_engine::peer::configure_stream;
 use sinbrook_platform::descriptors::{SocketKind, check_descriptor, get_file_limit};
 use sinbrook_store::config::Config;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout;
 
 use super::auth::find_access;
 use super::completion::RunningRequests;
 use super::{ApiError, AppState, build_application};
+use crate::hosted::PassedClient;
 
 const MAX_CONNECTIONS: usize = 4096;
 const MAX_UNADMITTED_CONNECTIONS: usize = 512;
@@ -43,24 +48,48 @@ const REQUEST_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 struct Responder {
     application: TowerToHyperService<Router>,
     config: Arc<Config>,
+    client_address: SocketAddr,
+    /// The host has ended TLS for this connection.
+    is_https: bool,
     /// The limit that the node had reached when this connection arrived.
     refusal: Option<String>,
     admission: Notify,
 }
 
-/// Serves requests until `stop_signal`, and then lets those in progress finish.
-pub(crate) async fn serve_api(listener: TcpListener, state: AppState, stop_signal: impl Future<Output = ()>) {
+/// Serves the clients of `listener` and `passed_clients` until `stop_signal`, and then lets requests in progress finish.
+/// Each request has its client's address as `ConnectInfo<SocketAddr>`.
+pub(crate) async fn serve_api(
+    listener: TcpListener,
+    passed_clients: mpsc::Receiver<PassedClient>,
+    state: AppState,
+    stop_signal: impl Future<Output = ()>,
+) {
     let (config, running) = (state.config.clone(), RunningRequests::new());
     let application = TowerToHyperService::new(build_application(state, running.clone()));
     let connections = GracefulShutdown::new();
-    let admit = |stream| {
+    let build_responder = |stream: &dyn AsRawFd, client_address, is_https| {
         let (application, config) = (application.clone(), config.clone());
-        let refusal = describe_refusal(&stream, connections.count());
-        let responder = Responder { application, config, refusal, admission: Notify::new() };
-        admit_connection(stream, Arc::new(responder), connections.watcher())
+        let refusal = describe_refusal(&stream.as_raw_fd(), connections.count());
+        Arc::new(Responder { application, config, client_address, is_https, refusal, admission: Notify::new() })
+    };
+    let admit = |stream: TcpStream, address| {
+        let (responder, shutdown) = (build_responder(&stream, address, false), connections.watcher());
+        async move {
+            configure_api_stream(&stream)?;
+            admit_connection(stream, responder, shutdown).await
+        }
+    };
+    let admit_passed = |stream, address| {
+        let responder = build_responder(&stream, address, true);
+        admit_connection(stream, responder, connections.watcher())
+    };
+    let admit_passed_clients = async {
+        admit_connections(passed_clients, MAX_UNADMITTED_CONNECTIONS, admit_passed).await;
+        std::future::pending().await
     };
     tokio::select! {
         () = accept_connections(listener, SocketKind::RefusedApi, MAX_UNADMITTED_CONNECTIONS, admit) => {}
+        () = admit_passed_clients => {}
         () = stop_signal => {}
     }
     let drain_requests = async {
@@ -71,7 +100,7 @@ pub(crate) async fn serve_api(listener: TcpListener, state: AppState, stop_signa
 }
 
 /// Returns why `stream` is not served beside `connection_count` others.
-fn describe_refusal(stream: &TcpStream, connection_count: usize) -> Option<String> {
+fn describe_refusal(stream: &impl AsRawFd, connection_count: usize) -> Option<String> {
     if connection_count >= MAX_CONNECTIONS {
         return Some(format!("the node has {MAX_CONNECTIONS} open connections, which is the maximum"));
     }
@@ -79,11 +108,19 @@ fn describe_refusal(stream: &TcpStream, connection_count: usize) -> Option<Strin
     check_descriptor(stream, SocketKind::Api).err().map(describe_limit)
 }
 
-/// Serves `stream` until it closes or is admitted. An admitted connection continues in a task of its own.
-async fn admit_connection(stream: TcpStream, responder: Arc<Responder>, shutdown: Watcher) -> io::Result<()> {
+/// Sets the options of a client's connection.
+pub fn configure_api_stream(stream: &TcpStream) -> io::Result<()> {
     // Only keepalives end an idle connection whose client has vanished.
-    configure_stream(&stream)?;
-    rustix::net::sockopt::set_tcp_user_timeout(&stream, UNREAD_RESPONSE_TIMEOUT.as_millis() as u32)?;
+    configure_stream(stream)?;
+    Ok(rustix::net::sockopt::set_tcp_user_timeout(stream, UNREAD_RESPONSE_TIMEOUT.as_millis() as u32)?)
+}
+
+/// Serves `stream` until it closes or is admitted. An admitted connection continues in a task of its own.
+async fn admit_connection(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    responder: Arc<Responder>,
+    shutdown: Watcher,
+) -> io::Result<()> {
     let service_responder = responder.clone();
     let service = service_fn(move |request| service_responder.clone().answer_request(request));
     let mut connection = Box::pin(
@@ -102,7 +139,8 @@ async fn admit_connection(stream: TcpStream, responder: Arc<Responder>, shutdown
 }
 
 impl Responder {
-    async fn answer_request(self: Arc<Self>, request: Request<Incoming>) -> Result<Response, Infallible> {
+    async fn answer_request(self: Arc<Self>, mut request: Request<Incoming>) -> Result<Response, Infallible> {
+        request.extensions_mut().insert(ConnectInfo(self.client_address));
         let mut response = if find_access(&self.config, request.headers()).is_none() {
             self.application.call(request).await?
         } else if let Some(message) = &self.refusal {
@@ -112,6 +150,12 @@ impl Responder {
             return self.application.call(request).await;
         };
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        // A browser's first request has no token.
+        if self.is_https {
+            response
+                .headers_mut()
+                .insert(header::STRICT_TRANSPORT_SECURITY, HeaderValue::from_static("max-age=31536000"));
+        }
         Ok(response)
     }
 }

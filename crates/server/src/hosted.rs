@@ -1,0 +1,118 @@
+//! A node that runs under `sinbrook host`, and what the two tell each other.
+//!
+//! The host of one release runs the firms of later ones, so these messages may only gain variants and optional fields.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use sinbrook_engine::peer::Endpoint;
+use sinbrook_platform::descriptors::{SocketKind, check_descriptor};
+use sinbrook_platform::hosting::Channel;
+use tokio::net::{TcpStream, UnixStream};
+use tokio::sync::mpsc;
+
+/// The environment variable with the JSON of [`Hosting`].
+pub const HOSTING_VARIABLE: &str = "SINBROOK_HOSTING";
+/// The node closes a passed connection while this many others of its kind wait for their admission.
+const MAX_WAITING_CONNECTIONS: usize = 1024;
+
+/// How a host runs a firm. The process's standard input is its channel to the host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hosting {
+    /// The firm's data directory.
+    pub data_directory: PathBuf,
+    /// The URL of the firm's page and API, without a slash at its end.
+    pub public_url: String,
+    /// The `host:port` of the host's port for peers.
+    pub advertised_address: String,
+    /// The limit of the data segment.
+    pub max_memory_bytes: u64,
+    /// The limit of each file.
+    pub max_file_bytes: u64,
+}
+
+/// A connection that the host passes to a firm, with the address of its other end.
+#[derive(Serialize, Deserialize)]
+pub enum HostMessage {
+    /// The TCP socket of a peer.
+    Peer(SocketAddr),
+    /// A Unix socket with the decrypted bytes of an HTTPS client.
+    Client(SocketAddr),
+}
+
+/// What a firm tells its host.
+#[derive(Serialize, Deserialize)]
+pub enum FirmMessage {
+    /// It accepts connections.
+    Ready,
+    /// See [`HostChannel::create_firm`]. The message carries the channel for the result.
+    CreateFirm {
+        /// The invitation.
+        invitation_id: String,
+        /// The new firm's name.
+        name: String,
+    },
+}
+
+/// A hosted node's connection to its host.
+#[derive(Clone)]
+pub struct HostChannel {
+    /// See [`Hosting::public_url`].
+    pub public_url: Arc<str>,
+    channel: Arc<Channel>,
+}
+
+impl HostChannel {
+    pub(crate) fn open(hosting: &Hosting) -> io::Result<Self> {
+        Ok(Self { public_url: hosting.public_url.as_str().into(), channel: Channel::open_standard_input()?.into() })
+    }
+
+    /// Asks the host for a new firm with `name` and this firm's currency, and returns its set-up link or why there is none.
+    /// The caller has checked that `invitation_id` is an unused invitation. A repeat returns the same link.
+    pub async fn create_firm(&self, invitation_id: String, name: String) -> Result<String, String> {
+        let request_firm = async {
+            let (reply, host_end) = Channel::create_pair().ok()?;
+            self.channel.send_message(&FirmMessage::CreateFirm { invitation_id, name }, Some(host_end.as_fd())).ok()?;
+            drop(host_end);
+            Some(reply.receive_message().await?.0)
+        };
+        request_firm.await.unwrap_or_else(|| Err("the host has not answered; try again".into()))
+    }
+
+    /// Gives the passed connections of peers to `endpoint`, and those of clients to `clients`.
+    pub(crate) async fn accept_connections(self, endpoint: Arc<Endpoint>, clients: mpsc::Sender<PassedClient>) {
+        let (peers, peer_receiver) = mpsc::channel(MAX_WAITING_CONNECTIONS);
+        tokio::spawn(endpoint.accept_passed_peers(peer_receiver));
+        let queue_connection = |message, socket: OwnedFd| {
+            match message {
+                HostMessage::Peer(address) => {
+                    check_descriptor(&socket, SocketKind::Peer)?;
+                    peers.try_send((TcpStream::from_std(socket.into())?, address)).ok();
+                }
+                HostMessage::Client(address) => {
+                    check_descriptor(&socket, SocketKind::RefusedApi)?;
+                    clients.try_send((UnixStream::from_std(socket.into())?, address)).ok();
+                }
+            }
+            io::Result::Ok(())
+        };
+        self.channel.send_message(&FirmMessage::Ready, None).ok();
+        while let Some((message, socket)) = self.channel.receive_message().await {
+            socket.map(|socket| queue_connection(message, socket));
+        }
+        // The kernel kills a firm with its host, unless the host has ended before this process could ask for that.
+        std::process::exit(1);
+    }
+}
+
+/// The stream of an HTTPS client, and its address.
+pub(crate) type PassedClient = (UnixStream, SocketAddr);
+
+/// Returns the queue of the clients that a host has passed.
+pub(crate) fn create_client_queue() -> (mpsc::Sender<PassedClient>, mpsc::Receiver<PassedClient>) {
+    mpsc::channel(MAX_WAITING_CONNECTIONS)
+}
