@@ -10,7 +10,8 @@ use jiff::tz::Offset;
 use serde::{Deserialize, Serialize};
 use sinbrook_platform::files::{PARTIAL_PREFIX, attach_path, build_private_options};
 use sinbrook_protocol::{Node, PublicKey, Signer};
-use sinbrook_store::backup::{BackupError, Encryption, create_temporary_backup};
+use sinbrook_store::DirectoryError;
+use sinbrook_store::backup::{Encryption, create_temporary_backup};
 use utoipa::ToSchema;
 
 use crate::api::AppState;
@@ -57,7 +58,7 @@ fn format_prefix(first_key: PublicKey) -> String {
 }
 
 /// Returns the time and the path of each backup in `directory`, oldest first. It skips those of a clock that was ahead.
-fn list_backups(directory: &Path, first_key: PublicKey) -> Result<Vec<(Timestamp, PathBuf)>, BackupError> {
+fn list_backups(directory: &Path, first_key: PublicKey) -> Result<Vec<(Timestamp, PathBuf)>, DirectoryError> {
     let parse_entry = |entry: fs::DirEntry| {
         let name = entry.file_name().into_string().ok()?;
         let time = DateTime::strptime(TIME_FORMAT, name.strip_prefix(&format_prefix(first_key))?).ok()?;
@@ -69,7 +70,7 @@ fn list_backups(directory: &Path, first_key: PublicKey) -> Result<Vec<(Timestamp
     Ok(backups)
 }
 
-fn write_due_backup(data_directory: &Path, directory: &Path, first_key: PublicKey) -> Result<(), BackupError> {
+fn write_due_backup(data_directory: &Path, directory: &Path, first_key: PublicKey) -> Result<(), DirectoryError> {
     let (mut backups, now) = (list_backups(directory, first_key)?, Timestamp::now());
     // An office computer that starts a little earlier than yesterday need not wait.
     if backups

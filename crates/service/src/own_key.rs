@@ -5,8 +5,9 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use sinbrook_engine::settings_store::SettingsWriter;
 use sinbrook_formats::calendar::read_wall_clock;
-use sinbrook_platform::files::{FileError, StagedFile, attach_path, read_text_file, write_private_file};
+use sinbrook_platform::files::{StagedFile, attach_path, read_text_file, write_private_file};
 use sinbrook_protocol::{PublicKey, Signer};
+use sinbrook_store::DirectoryError;
 use sinbrook_store::config::{
     CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, LOST_KEY_PREFIX, generate_bound_token,
     generate_key_line, load_identity, parse_identity, set_tokens,
@@ -18,29 +19,6 @@ use utoipa::ToSchema;
 
 /// The revocations of this many keys fit into a handshake message.
 const MAX_REPLACED_KEYS: usize = 30;
-
-/// Why the key is not replaced.
-#[derive(Debug, thiserror::Error)]
-pub enum ReplaceKeyError {
-    /// The settings, the key or the local settings cannot be read.
-    #[error(transparent)]
-    Config(#[from] ConfigError),
-    /// A file cannot be written.
-    #[error(transparent)]
-    File(#[from] FileError),
-    /// The data directory is in use.
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    /// The firm has its maximum of keys.
-    #[error("a firm can replace its key at most {MAX_REPLACED_KEYS} times")]
-    TooManyKeys,
-    /// Another first key would change the id of every trustline.
-    #[error(
-        "--lost-key is not the first key of the firm in this directory; check its digits. The first key of another \
-         firm needs a data directory in which no node has run; create one with `sinbrook init`"
-    )]
-    NotNew,
-}
 
 /// A firm's secrets after a replacement.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -63,7 +41,7 @@ pub struct NewKey {
 
 /// Replaces the key of the stopped node in `data_directory`. `lost_key` is the first key of a firm that has lost any
 /// of its keys. Only a new directory can belong to another firm so far.
-pub fn replace_key_offline(data_directory: &Path, lost_key: Option<PublicKey>) -> Result<NewKey, ReplaceKeyError> {
+pub fn replace_key_offline(data_directory: &Path, lost_key: Option<PublicKey>) -> Result<NewKey, DirectoryError> {
     let lock = database::lock_directory(data_directory);
     Config::load(data_directory)?;
     lost_key.map_or(Ok(()), |key| check_lost_key(data_directory, key))?;
@@ -91,7 +69,7 @@ pub fn replace_key_offline(data_directory: &Path, lost_key: Option<PublicKey>) -
 
 /// Returns the recovery phrase of `data_directory`, and records that the owner has it. `None` means that the running node
 /// must be asked.
-pub fn read_phrase_offline(data_directory: &Path) -> Result<Option<RecoveryPhrase>, ReplaceKeyError> {
+pub fn read_phrase_offline(data_directory: &Path) -> Result<Option<RecoveryPhrase>, DirectoryError> {
     let lock = match database::lock_directory(data_directory) {
         Err(StoreError::InUse(_)) => return Ok(None),
         result => result,
@@ -110,7 +88,7 @@ pub fn replace_key_online(
     data_directory: &Path,
     writer: &mut SettingsWriter,
     is_restored: bool,
-) -> Result<NewKey, ReplaceKeyError> {
+) -> Result<NewKey, DirectoryError> {
     let key_text = build_key_text(data_directory, None, is_restored)?;
     writer.apply_change(|local_settings| {
         local_settings.remove_unused_invitations();
@@ -120,12 +98,12 @@ pub fn replace_key_online(
 }
 
 /// Fails if `data_directory` has the data of another firm than the one with `first_key`.
-fn check_lost_key(data_directory: &Path, first_key: PublicKey) -> Result<(), ReplaceKeyError> {
+fn check_lost_key(data_directory: &Path, first_key: PublicKey) -> Result<(), DirectoryError> {
     let is_owner = database::is_ledger_owner(data_directory, first_key)?.unwrap_or_else(|| {
         let has_other_key = load_identity(data_directory).is_ok_and(|identity| identity.get_public_key() != first_key);
         !has_other_key || !has_node_data(data_directory)
     });
-    if is_owner { Ok(()) } else { Err(ReplaceKeyError::NotNew) }
+    if is_owner { Ok(()) } else { Err(DirectoryError::OtherFirstKey) }
 }
 
 /// Returns the text of `identity.key` with a new key at its end. With a `lost_key`, the file may be missing or damaged.
@@ -133,10 +111,10 @@ fn build_key_text(
     data_directory: &Path,
     mut lost_key: Option<PublicKey>,
     is_restored: bool,
-) -> Result<String, ReplaceKeyError> {
+) -> Result<String, DirectoryError> {
     let old_text = match load_identity(data_directory) {
         Ok(identity) if identity.get_replaced_keys().len() >= MAX_REPLACED_KEYS => {
-            return Err(ReplaceKeyError::TooManyKeys);
+            return Err(DirectoryError::TooManyKeys(MAX_REPLACED_KEYS));
         }
         Ok(identity) => {
             // A backup lacks the keys that were made after it.
@@ -153,7 +131,7 @@ fn build_key_text(
 }
 
 /// Writes new API tokens, and then `key_text`. So an old token is never valid with the new key.
-fn write_new_secrets(data_directory: &Path, key_text: &str) -> Result<NewKey, ReplaceKeyError> {
+fn write_new_secrets(data_directory: &Path, key_text: &str) -> Result<NewKey, DirectoryError> {
     let identity = parse_identity(key_text).expect("the text has valid lines and a new seed");
     let (public_key, signing_key) = (identity.get_public_key(), identity.get_signing_key());
     let [api_token, read_only_api_token] = [(); 2].map(|()| generate_bound_token(signing_key));

@@ -9,7 +9,8 @@ use std::task::Poll;
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use serde_json::json;
-use sinbrook_store::backup::{BackupError, Encryption, PendingBackup};
+use sinbrook_store::DirectoryError;
+use sinbrook_store::backup::{Encryption, PendingBackup};
 use sinbrook_store::restore::{Restoration, restore_backup};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -65,7 +66,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         }
         Command::Restore(arguments) => {
             let Restoration { config, notes } = match restore_backup(&arguments.file, &arguments.data_directory, None) {
-                Err(error @ BackupError::NeedsPhrase) => {
+                Err(error @ DirectoryError::NeedsPhrase) => {
                     let phrase = crate::recovery::ask_phrase().context(error)?;
                     restore_backup(&arguments.file, &arguments.data_directory, Some(phrase))?
                 }

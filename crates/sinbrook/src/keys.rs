@@ -4,7 +4,8 @@ use clap::Subcommand;
 use serde_json::json;
 use sinbrook_protocol::{PublicKey, TrustlineId};
 use sinbrook_server::api::keys::OwnKeys;
-use sinbrook_service::own_key::{NewKey, ReplaceKeyError, replace_key_offline};
+use sinbrook_service::own_key::{NewKey, replace_key_offline};
+use sinbrook_store::DirectoryError;
 use sinbrook_store::database::StoreError;
 
 use crate::action::{ActionArguments, PeerArguments, ask_confirmation, find_trustline};
@@ -99,7 +100,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
 fn replace_key(lost_key: Option<PublicKey>, action: &ActionArguments) -> anyhow::Result<NewKey> {
     if let Some(data_directory) = action.connection.get_only_data_directory() {
         match replace_key_offline(data_directory, lost_key) {
-            Err(ReplaceKeyError::Store(StoreError::InUse(_))) if lost_key.is_none() => {}
+            Err(DirectoryError::Store(StoreError::InUse(_))) if lost_key.is_none() => {}
             result => return Ok(result?),
         }
     }

@@ -268,7 +268,8 @@ mod tests {
     use sinbrook_protocol::Signer;
 
     use super::*;
-    use crate::initialization::{InitializationError, initialize_data_directory};
+    use crate::DirectoryError;
+    use crate::initialization::initialize_data_directory;
 
     fn build_config() -> Config {
         Config::new("Bakery", "eur", "127.0.0.1:2001".parse().unwrap())
@@ -286,7 +287,7 @@ mod tests {
             assert_eq!(fs::metadata(directory.path().join(file_name)).unwrap().permissions().mode() & 0o777, 0o600);
         }
         let result = initialize_data_directory(directory.path(), &config, true);
-        assert!(matches!(result, Err(InitializationError::Config(ConfigError::AlreadyInitialized(_)))));
+        assert!(matches!(result, Err(DirectoryError::Config(ConfigError::AlreadyInitialized(_)))));
     }
 
     #[test]

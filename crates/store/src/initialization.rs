@@ -2,26 +2,12 @@
 
 use std::path::Path;
 
-use sinbrook_platform::files::{FileError, StagedFile, attach_path, create_private_directory};
+use sinbrook_platform::files::{StagedFile, attach_path, create_private_directory};
 use sinbrook_protocol::{PublicKey, Signer};
 use sinbrook_reports::create_books;
 
 use crate::config::{CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, generate_key_line, load_identity};
-use crate::database::{self, StoreError};
-
-/// Why a data directory is not created.
-#[derive(Debug, thiserror::Error)]
-pub enum InitializationError {
-    /// A setting is invalid, or the directory has settings.
-    #[error(transparent)]
-    Config(#[from] ConfigError),
-    /// A file cannot be written.
-    #[error(transparent)]
-    File(#[from] FileError),
-    /// The directory is in use, or its ledger cannot be read.
-    #[error(transparent)]
-    Store(#[from] StoreError),
-}
+use crate::{DirectoryError, database};
 
 /// What [`initialize_data_directory`] has found.
 #[derive(Debug)]
@@ -40,7 +26,7 @@ pub fn initialize_data_directory(
     data_directory: &Path,
     config: &Config,
     has_books: bool,
-) -> Result<Initialization, InitializationError> {
+) -> Result<Initialization, DirectoryError> {
     let config_path = data_directory.join(CONFIG_FILE_NAME);
     config.validate().map_err(|message| ConfigError::Invalid { path: config_path.clone(), message })?;
     create_private_directory(data_directory)?;

@@ -5,9 +5,12 @@ pub mod backup;
 pub mod clearing;
 pub mod config;
 pub mod database;
+mod error;
 pub mod initialization;
 pub mod local_settings;
 pub mod peer_list;
 pub mod phrase;
 pub mod restore;
 pub mod transfer_archive;
+
+pub use error::DirectoryError;

@@ -14,7 +14,8 @@ use sinbrook_protocol::{Identity, PublicKey, Signer};
 use sinbrook_reports::create_books;
 use tempfile::NamedTempFile;
 
-use crate::backup::{BackupError, open_backup, persist_file, remove_checksum};
+use crate::DirectoryError;
+use crate::backup::{open_backup, persist_file, remove_checksum};
 use crate::config::{
     CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, generate_bound_token, is_bound_token, parse_identity,
     set_tokens,
@@ -39,15 +40,15 @@ pub fn restore_backup(
     path: &Path,
     data_directory: &Path,
     phrase: Option<RecoveryPhrase>,
-) -> Result<Restoration, BackupError> {
+) -> Result<Restoration, DirectoryError> {
     let backup = File::open(path).map_err(attach_path(path))?;
     create_private_directory(data_directory)?;
     let _lock = database::lock_directory(data_directory)?;
     let (ledger_path, wal_path) = (data_directory.join(LEDGER_FILE_NAME), database::get_wal_path(data_directory));
     if database::has_ledger(data_directory) {
-        return Err(BackupError::LedgerExists(ledger_path));
+        return Err(DirectoryError::LedgerExists(ledger_path));
     } else if wal_path.exists() {
-        return Err(BackupError::LedgerExists(wal_path));
+        return Err(DirectoryError::LedgerExists(wal_path));
     }
     remove_temporary_files(data_directory);
     let mut ledger = NamedTempFile::new_in(data_directory).map_err(attach_path(data_directory))?;
@@ -55,7 +56,7 @@ pub fn restore_backup(
         RecoveryPhrase::list_phrases(&fs::read_to_string(data_directory.join(IDENTITY_FILE_NAME)).unwrap_or_default());
     phrases.extend(phrase);
     io::copy(&mut open_backup(&backup, &phrases)?, &mut ledger).map_err(|error| match error.kind() {
-        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => BackupError::Damaged(error.to_string()),
+        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => DirectoryError::Damaged(error.to_string()),
         _ => attach_path(path)(error).into(),
     })?;
     let BackupFiles { key_text, identity, config_text, config } = unpack_backup(&ledger)?;
@@ -101,18 +102,18 @@ struct BackupFiles {
 }
 
 /// Checks the copy of a backup in `file`, and turns it into the ledger of a restored node.
-fn unpack_backup(file: &NamedTempFile) -> Result<BackupFiles, BackupError> {
+fn unpack_backup(file: &NamedTempFile) -> Result<BackupFiles, DirectoryError> {
     let describe_damage = |error| match error {
         StoreError::NewerFormat(_) => error.into(),
-        StoreError::NotLedger(_) => BackupError::Damaged("it has no ledger".into()),
-        error => BackupError::Damaged(error.to_string()),
+        StoreError::NotLedger(_) => DirectoryError::Damaged("it has no ledger".into()),
+        error => DirectoryError::Damaged(error.to_string()),
     };
     let has_checksum = remove_checksum(file)?;
     let mut files = extract_files(file.path()).map_err(describe_damage)?;
-    let mut take_file = |name| files.remove(name).ok_or_else(|| BackupError::Damaged(format!("it has no {name}")));
+    let mut take_file = |name| files.remove(name).ok_or_else(|| DirectoryError::Damaged(format!("it has no {name}")));
     let (key_text, config_text) = (take_file(IDENTITY_FILE_NAME)?, take_file(CONFIG_FILE_NAME)?);
-    let identity = parse_identity(&key_text).ok_or_else(|| BackupError::Damaged("its key is malformed".into()))?;
-    let config = toml::from_str(&config_text).map_err(|error| BackupError::Damaged(error.to_string()))?;
+    let identity = parse_identity(&key_text).ok_or_else(|| DirectoryError::Damaged("its key is malformed".into()))?;
+    let config = toml::from_str(&config_text).map_err(|error| DirectoryError::Damaged(error.to_string()))?;
     if !has_checksum {
         database::verify_logs(file.path(), identity.get_public_key()).map_err(describe_damage)?;
     }
@@ -127,7 +128,7 @@ fn choose_settings(
     (config, config_text): (&Config, &str),
     key_order: KeyOrder,
     notes: &mut Vec<String>,
-) -> Result<String, BackupError> {
+) -> Result<String, DirectoryError> {
     let has_config = data_directory.join(CONFIG_FILE_NAME).exists();
     let mut document = match has_config {
         true => Config::read_document(data_directory)?,
@@ -161,14 +162,14 @@ enum KeyOrder {
 }
 
 /// Compares `identity`, the key of a backup, with that of `data_directory`.
-fn compare_keys(identity: &Identity, data_directory: &Path) -> Result<KeyOrder, BackupError> {
+fn compare_keys(identity: &Identity, data_directory: &Path) -> Result<KeyOrder, DirectoryError> {
     let key_path = data_directory.join(IDENTITY_FILE_NAME);
     if !key_path.exists() {
         return Ok(KeyOrder::NoOwnKey);
     }
     let is_same_firm = |own: &Identity| own.get_public_key() == identity.get_public_key();
     let Some(own) = parse_identity(&read_text_file(&key_path)?).filter(is_same_firm) else {
-        return Err(BackupError::OtherIdentity(key_path));
+        return Err(DirectoryError::OtherIdentity(key_path));
     };
     if own.get_signing_key() == identity.get_signing_key() {
         Ok(KeyOrder::Same)
@@ -177,7 +178,7 @@ fn compare_keys(identity: &Identity, data_directory: &Path) -> Result<KeyOrder, 
     } else if has_replaced_key(&own, identity.get_signing_key()) {
         Ok(KeyOrder::OwnIsNewer(own.get_signing_key()))
     } else {
-        Err(BackupError::UnorderedKeys { path: key_path, keys: [&own, identity].map(Signer::get_signing_key) })
+        Err(DirectoryError::UnorderedKeys { path: key_path, keys: [&own, identity].map(Signer::get_signing_key) })
     }
 }
 

@@ -5,7 +5,8 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use sinbrook_engine::settings_store::SettingsWriter;
 use sinbrook_protocol::{Node, PublicKey, Signer, TrustlineId};
-use sinbrook_service::own_key::{NewKey, ReplaceKeyError, replace_key_online};
+use sinbrook_service::own_key::{NewKey, replace_key_online};
+use sinbrook_store::DirectoryError;
 use sinbrook_store::config::{Config, load_identity};
 use sinbrook_store::local_settings::{Block, LocalSettings, validate_label};
 use utoipa::ToSchema;
@@ -93,7 +94,7 @@ async fn replace_own_key(
             state.restart_signal.notify_one();
         }
         result.map(Json).map_err(|error| match error {
-            ReplaceKeyError::TooManyKeys => ApiError::invalid(error),
+            DirectoryError::TooManyKeys(_) => ApiError::invalid(error),
             error => ApiError::internal(error),
         })
     };

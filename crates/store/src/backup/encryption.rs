@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, BufWriter, Read, Seek, Write};
 
 use age::{DecryptError, Decryptor, Encryptor, scrypt};
 
-use super::BackupError;
+use crate::DirectoryError;
 use crate::phrase::RecoveryPhrase;
 
 const MAGIC: &[u8] = b"age-encryption.org/";
@@ -26,8 +26,8 @@ pub(super) fn encrypt_file(mut input: &File, output: &File, phrase: &RecoveryPhr
 pub(crate) fn open_backup<'a>(
     mut file: &'a File,
     phrases: &[RecoveryPhrase],
-) -> Result<Box<dyn Read + 'a>, BackupError> {
-    let describe_damage = |error: &dyn std::fmt::Display| BackupError::Damaged(error.to_string());
+) -> Result<Box<dyn Read + 'a>, DirectoryError> {
+    let describe_damage = |error: &dyn std::fmt::Display| DirectoryError::Damaged(error.to_string());
     let mut input = BufReader::new(file);
     if !input.fill_buf().is_ok_and(|start| start.starts_with(MAGIC)) {
         return Ok(Box::new(input));
@@ -42,5 +42,5 @@ pub(crate) fn open_backup<'a>(
             Err(error) => return Err(describe_damage(&error)),
         }
     }
-    Err(BackupError::NeedsPhrase)
+    Err(DirectoryError::NeedsPhrase)
 }

@@ -11,15 +11,17 @@ use std::sync::{Mutex, PoisonError};
 use rusqlite::Connection;
 use rustix::fs::Access;
 use sinbrook_platform::files::{FileError, PARTIAL_PREFIX, attach_path, read_text_file};
-use sinbrook_protocol::{Digest, PublicKey};
+use sinbrook_protocol::Digest;
 use tempfile::{NamedTempFile, TempDir};
 
-pub(crate) use self::encryption::open_backup;
+use crate::DirectoryError;
 use crate::config::{CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME};
 use crate::database::{self, LEDGER_FILE_NAME, StoreError};
 use crate::local_settings::LocalSettings;
 use crate::phrase::RecoveryPhrase;
-use crate::transfer_archive::{TRANSFERS_FILE_NAME, TransferStoreError, back_up_transfers};
+use crate::transfer_archive::{TRANSFERS_FILE_NAME, back_up_transfers};
+
+pub(crate) use self::encryption::open_backup;
 
 /// The checksum follows the last page, where SQLite ignores it.
 const CHECKSUM_BYTES: usize = 32;
@@ -31,62 +33,6 @@ const RESERVED_BYTES: u64 = 8 << 20;
 
 /// Keeps two downloads from counting on the same free space.
 static COPY_LOCK: Mutex<()> = Mutex::new(());
-
-/// Why a backup cannot be written or restored.
-#[derive(Debug, thiserror::Error)]
-pub enum BackupError {
-    /// The settings or the local settings cannot be read.
-    #[error(transparent)]
-    Config(#[from] ConfigError),
-    /// A file cannot be read or written.
-    #[error(transparent)]
-    File(#[from] FileError),
-    /// The ledger cannot be read, or is in use.
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    /// The transfers cannot be read or written.
-    #[error(transparent)]
-    Transfers(#[from] TransferStoreError),
-    /// The backup cannot be written.
-    #[error("cannot write the backup: {0}")]
-    Write(#[from] rusqlite::Error),
-    /// The backup could take the space that the node needs.
-    #[error(
-        "the backup needs {required_bytes} free bytes on the node's disk, which has {free_bytes}; free some space, or \
-         write it to another disk with `sinbrook backup`"
-    )]
-    NoSpace {
-        /// The size of the databases, plain and encrypted, and a reserve.
-        required_bytes: u64,
-        /// What the disk has.
-        free_bytes: u64,
-    },
-    /// The file to restore is incomplete, damaged or something else.
-    #[error("the file is not an intact Sinbrook backup: {0}")]
-    Damaged(String),
-    /// No given phrase decrypts the file.
-    #[error("the backup needs the recovery phrase of the key that the firm had when it was written")]
-    NeedsPhrase,
-    /// Restoring would replace a ledger, which may be newer.
-    #[error("{} exists, and a restore never replaces a ledger; restore into a new directory", .0.display())]
-    LedgerExists(PathBuf),
-    /// Restoring would replace a key.
-    #[error("{} is the key of another firm; restore into a new directory", .0.display())]
-    OtherIdentity(PathBuf),
-    /// The directory and the backup have different keys of one firm, and neither file has the other's key.
-    #[error(
-        "{} has the key {}, the backup has {}, and neither is known to replace the other. If the backup's key is the \
-         later one, move that file elsewhere and repeat. Otherwise restore into a new directory, and copy \
-         {IDENTITY_FILE_NAME} and {CONFIG_FILE_NAME} into it",
-        path.display(), keys[0], keys[1]
-    )]
-    UnorderedKeys {
-        /// The directory's key file.
-        path: PathBuf,
-        /// The current key of the directory, and that of the backup.
-        keys: [PublicKey; 2],
-    },
-}
 
 /// When a backup is encrypted with the recovery phrase.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -105,7 +51,7 @@ pub fn create_temporary_backup(
     data_directory: &Path,
     output_directory: &Path,
     encryption: Encryption,
-) -> Result<NamedTempFile, BackupError> {
+) -> Result<NamedTempFile, DirectoryError> {
     let file = NamedTempFile::new_in(output_directory).map_err(attach_path(output_directory))?;
     Ok(complete_backup(data_directory, file, encryption)?.0)
 }
@@ -115,7 +61,7 @@ fn complete_backup(
     data_directory: &Path,
     file: NamedTempFile,
     encryption: Encryption,
-) -> Result<(NamedTempFile, bool), BackupError> {
+) -> Result<(NamedTempFile, bool), DirectoryError> {
     let _copy_lock = COPY_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
     let phrase = write_backup(data_directory, &file)?;
     let needs_phrase = || match LocalSettings::load(data_directory) {
@@ -133,7 +79,7 @@ fn complete_backup(
 }
 
 /// Writes a plain backup to `file`, and returns the phrase of its key.
-fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<RecoveryPhrase, BackupError> {
+fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<RecoveryPhrase, DirectoryError> {
     Config::load(data_directory)?;
     check_free_space(data_directory, file)?;
     database::copy_ledger(data_directory, file.path())?;
@@ -168,7 +114,7 @@ fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<RecoveryP
 }
 
 /// Fails if the backup in `file` could fill the disk of `data_directory`, since a node stops when a commit fails.
-fn check_free_space(data_directory: &Path, file: &NamedTempFile) -> Result<(), BackupError> {
+fn check_free_space(data_directory: &Path, file: &NamedTempFile) -> Result<(), DirectoryError> {
     let measure_space = || {
         let device = file.as_file().metadata()?.dev();
         let paths = [data_directory.into(), data_directory.join(LEDGER_FILE_NAME)];
@@ -185,7 +131,7 @@ fn check_free_space(data_directory: &Path, file: &NamedTempFile) -> Result<(), B
     };
     match measure_space().map_err(attach_path(data_directory))? {
         Some((required_bytes, free_bytes)) if free_bytes < required_bytes => {
-            Err(BackupError::NoSpace { required_bytes, free_bytes })
+            Err(DirectoryError::NoSpace { required_bytes, free_bytes })
         }
         _ => Ok(()),
     }
@@ -197,7 +143,7 @@ fn list_database_files(name: &str) -> [String; 2] {
 }
 
 /// Adds the transfers of a read-only snapshot, in which SQLite cannot create the index of a WAL, through a copy.
-fn back_up_read_only_transfers(data_directory: &Path, backup_path: &Path) -> Result<(), BackupError> {
+fn back_up_read_only_transfers(data_directory: &Path, backup_path: &Path) -> Result<(), DirectoryError> {
     // A running node has that index, and a copy of its files would be inconsistent.
     if data_directory.join(format!("{TRANSFERS_FILE_NAME}-shm")).exists() {
         return Ok(back_up_transfers(data_directory, backup_path)?);
@@ -226,7 +172,7 @@ fn compute_checksum(mut file: &File, byte_count: u64) -> io::Result<[u8; CHECKSU
 
 /// Verifies and removes the checksum of the copy of a backup in `file`. Returns false for a backup of a release before
 /// 0.4.0, which has none.
-pub(crate) fn remove_checksum(file: &NamedTempFile) -> Result<bool, BackupError> {
+pub(crate) fn remove_checksum(file: &NamedTempFile) -> Result<bool, DirectoryError> {
     let (mut copy, attach_path) = (file.as_file(), attach_path(file.path()));
     let byte_count = copy.metadata().map_err(&attach_path)?.len();
     let page_bytes = byte_count - byte_count % MIN_PAGE_BYTES;
@@ -235,7 +181,7 @@ pub(crate) fn remove_checksum(file: &NamedTempFile) -> Result<bool, BackupError>
     }
     let (expected, mut checksum) = (compute_checksum(copy, page_bytes).map_err(&attach_path)?, Vec::new());
     copy.read_to_end(&mut checksum).and_then(|_| copy.set_len(page_bytes)).map_err(&attach_path)?;
-    if checksum == expected { Ok(true) } else { Err(BackupError::Damaged("it is truncated or altered".into())) }
+    if checksum == expected { Ok(true) } else { Err(DirectoryError::Damaged("it is truncated or altered".into())) }
 }
 
 /// A backup that gets its name only once it is complete.
@@ -264,7 +210,7 @@ impl PendingBackup {
 
     /// Writes a backup of the node in `data_directory` to the new file, completely or not at all. Returns whether it is
     /// encrypted.
-    pub fn finish(self, data_directory: &Path, encryption: Encryption) -> Result<bool, BackupError> {
+    pub fn finish(self, data_directory: &Path, encryption: Encryption) -> Result<bool, DirectoryError> {
         let (file, is_encrypted) = complete_backup(data_directory, self.file, encryption)?;
         persist_file(file, self.path.parent().unwrap_or(&self.path), &self.path)?;
         Ok(is_encrypted)

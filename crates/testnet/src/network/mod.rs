@@ -23,23 +23,25 @@ use anyhow::{Context, bail, ensure};
 use client::ApiClient;
 use exchange::Exchange;
 use futures_util::{StreamExt, TryStreamExt, stream};
-pub(crate) use hosts::Hosts;
-pub use node::Node;
-pub use options::{DEFAULT_BASE_PORT, NetworkOptions};
 use process::{NodeProcess, disable_address_randomization, raise_priority};
 use rayon::prelude::*;
 use rustix::process::Signal;
-pub(crate) use share::Share;
-pub use shutdown::stop_network;
 use sinbrook_platform::files::build_private_options;
 use sinbrook_protocol::{PublicKey, Signer, TrustlineId};
 use sinbrook_reports::create_books;
 use sinbrook_server::process::raise_open_file_limit;
 use sinbrook_simulator::progress::Progress;
 use sinbrook_simulator::workload::{Reachability, Workload};
+use sinbrook_store::DirectoryError;
 use sinbrook_store::config::{Config, ConfigError, load_identity};
-use sinbrook_store::initialization::{InitializationError, initialize_data_directory};
+use sinbrook_store::initialization::initialize_data_directory;
 use tokio::signal::unix::{SignalKind, signal};
+
+pub(crate) use hosts::Hosts;
+pub use node::Node;
+pub use options::{DEFAULT_BASE_PORT, NetworkOptions};
+pub(crate) use share::Share;
+pub use shutdown::stop_network;
 
 pub(crate) const NODES_DIRECTORY_NAME: &str = "nodes";
 pub(crate) const LOGS_DIRECTORY_NAME: &str = "logs";
@@ -232,7 +234,7 @@ fn build_config(name: &str, host_name: &str, listen_address: SocketAddr, api_add
 /// Loads the settings and key of a data directory, which it creates with `new_config` if there is none.
 fn prepare_data_directory(
     (firm, path, new_config): (usize, PathBuf, Config),
-) -> Result<(usize, PathBuf, Config, PublicKey), InitializationError> {
+) -> Result<(usize, PathBuf, Config, PublicKey), DirectoryError> {
     let config = match Config::load(&path) {
         Err(ConfigError::NotInitialized(_)) => {
             initialize_data_directory(&path, &new_config, false).map(|_| new_config)?
