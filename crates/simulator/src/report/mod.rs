@@ -7,6 +7,7 @@ mod invoices;
 mod queues;
 mod score;
 mod text;
+mod time_use;
 mod traffic;
 
 use std::collections::BTreeMap;
@@ -25,6 +26,7 @@ pub use score::{
 };
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::Amount;
+pub use time_use::{HostTimeline, Phase, TimeUseReport, UsageSample};
 pub use traffic::{NodeCounters, SilenceReport, TrafficReport, TrafficTally};
 
 use crate::checker::{HistoryReport, MAX_CLEARING_SECONDS, MAX_CLEARING_TIME, Promise, SplitFirm, Violation};
@@ -55,6 +57,8 @@ pub struct Report {
     pub silence: Option<SilenceReport>,
     /// `None` in the simulator.
     pub resources: Option<ResourceReport>,
+    /// `None` in the simulator.
+    pub time_use: Option<TimeUseReport>,
     /// The failures of whole hosts.
     pub hosts: HostReport,
     /// The wall-clock duration of each phase, in order.

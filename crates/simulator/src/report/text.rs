@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 
 use super::{
     CycleReport, Distribution, HostReport, InvoiceReport, LiftReport, Promise, PromiseResult, Report, ResourceReport,
-    ScoreReport, TrafficReport,
+    ScoreReport, TimeUseReport, TrafficReport,
 };
 
 const SHOWN_VIOLATION_COUNT: usize = 5;
@@ -90,6 +90,7 @@ impl Display for Report {
         });
         write_line(formatter, "Silence", silence)?;
         self.resources.iter().try_for_each(|resources| resources.fmt(formatter))?;
+        self.time_use.iter().try_for_each(|time_use| time_use.fmt(formatter))?;
         self.hosts.fmt(formatter)?;
         if !self.phase_seconds.is_empty() {
             let phases = self.phase_seconds.iter().map(|(phase, seconds)| format!("{phase} {seconds:.1} s"));
@@ -102,6 +103,22 @@ impl Display for Report {
             }
         }
         self.errors.iter().take(SHOWN_VIOLATION_COUNT).try_for_each(|error| write_line(formatter, "Error", error))
+    }
+}
+
+impl Display for TimeUseReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        for (phase, [median, most, last]) in self.finish_seconds.iter().filter(|_| self.hosts.len() > 1) {
+            let index = self.last_host_indexes[phase];
+            let times =
+                format!("half of the hosts after {median:.1} s, 90% after {most:.1} s, host {index} after {last:.1} s");
+            write_line(formatter, &format!("{phase:?} end"), times)?;
+        }
+        if self.core_percent.is_empty() {
+            return Ok(());
+        }
+        let shares = self.core_percent.iter().map(|(state, percent)| format!("{state} {percent:.0}%"));
+        write_line(formatter, "Cores to 90%", join_items(shares))
     }
 }
 

@@ -25,19 +25,17 @@ struct Contact {
 impl Network {
     /// Opens every trustline at its local ends.
     pub(crate) async fn open_trustlines(&mut self, exchange: &Exchange) -> anyhow::Result<()> {
-        let local_settings = self.exchange_contacts(exchange).await?;
+        let contacts = self.exchange_contacts(exchange).await?;
         for &index in self.nodes.iter().flat_map(|node| &node.trustlines) {
             // A host that was lost early has sent no local settings.
-            if let [Some(first), Some(second)] =
-                self.workload.trustlines[index].firms.map(|firm| local_settings.get(&firm))
-            {
+            if let [Some(first), Some(second)] = self.workload.trustlines[index].firms.map(|firm| contacts.get(&firm)) {
                 self.trustline_ids.insert(index, TrustlineId::from_keys(first.public_key, second.public_key));
             }
         }
         // The end that accepts goes first, because a node refuses a key that it does not know.
-        self.for_each_node(async |node| self.open_ends(node, &local_settings, false).await).await?;
+        self.for_each_node(async |node| self.open_ends(node, &contacts, false).await).await?;
         exchange.wait_at_barrier("accept").await?;
-        self.for_each_node(async |node| self.open_ends(node, &local_settings, true).await).await.map(drop)
+        self.for_each_node(async |node| self.open_ends(node, &contacts, true).await).await.map(drop)
     }
 
     /// Returns the local settings of both ends of each local trustline, and of every relay, by firm.
@@ -47,7 +45,7 @@ impl Network {
             (node.firm, Contact { public_key: node.public_key, port, trustline_count: node.trustlines.len() })
         });
         if let Some(lists) = exchange.gather_messages("contacts", &own_contacts.collect::<Vec<_>>()).await? {
-            let local_settings: foldhash::HashMap<_, _> = lists.into_iter().flatten().collect();
+            let contacts: foldhash::HashMap<_, _> = lists.into_iter().flatten().collect();
             let trustlines_by_firm = self.workload.list_trustlines_by_firm();
             let replies = (0..self.hosts.get_count()).map(|host| {
                 let trustlines = self.hosts.get_firms(host).iter().flat_map(|&firm| &trustlines_by_firm[firm]);
@@ -55,7 +53,7 @@ impl Network {
                 let relays = self.workload.relay_plan.iter().flat_map(|plan| &plan.relays).copied();
                 firms
                     .chain(relays)
-                    .filter_map(|firm| Some((firm, *local_settings.get(&firm)?)))
+                    .filter_map(|firm| Some((firm, *contacts.get(&firm)?)))
                     .collect::<foldhash::HashMap<_, _>>()
             });
             exchange.publish_replies("contacts", replies);
@@ -65,20 +63,14 @@ impl Network {
 
     /// Opens the ends at which `node` dials, or those at which it accepts. The firm that is harder to reach dials, or
     /// else the one with fewer trustlines.
-    async fn open_ends(
-        &self,
-        node: &Node,
-        local_settings: &HashMap<usize, Contact>,
-        is_dialing: bool,
-    ) -> anyhow::Result<()> {
-        let get_address = |firm| {
-            Some(format!("{}:{}", self.hosts.get_name(self.hosts.find_host(firm)), local_settings.get(&firm)?.port))
-        };
+    async fn open_ends(&self, node: &Node, contacts: &HashMap<usize, Contact>, is_dialing: bool) -> anyhow::Result<()> {
+        let get_address =
+            |firm| Some(format!("{}:{}", self.hosts.get_name(self.hosts.find_host(firm)), contacts.get(&firm)?.port));
         let ends = node.trustlines.iter().filter_map(|&index| {
             let trustline = &self.workload.trustlines[index];
             let end = trustline.get_end(node.firm);
             let peer = trustline.firms[1 - end];
-            let Contact { public_key, trustline_count, .. } = *local_settings.get(&peer)?;
+            let Contact { public_key, trustline_count, .. } = *contacts.get(&peer)?;
             let [own_reachability, reachability] =
                 [node.firm, peer].map(|firm| self.workload.get_reachability(firm, index));
             let address = match reachability {

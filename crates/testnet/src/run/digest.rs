@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{Amount, Time};
 use sinbrook_simulator::checker::{LiftEdge, LogSummary, Shard, ShardReport};
 use sinbrook_simulator::report::{
-    BalanceChanges, CycleInvoice, CycleReport, DayTally, InvoiceOutcome, InvoiceResult, InvoiceTally, LiftIndex,
-    PastBalances, QueueTimes, Report, ResourceReport, Sample, ScoreReport, SilenceReport, TrafficTally, index_lifts,
-    list_cycle_invoices, summarize_queues,
+    BalanceChanges, CycleInvoice, CycleReport, DayTally, HostTimeline, InvoiceOutcome, InvoiceResult, InvoiceTally,
+    LiftIndex, PastBalances, QueueTimes, Report, ResourceReport, Sample, ScoreReport, SilenceReport, TimeUseReport,
+    TrafficTally, index_lifts, list_cycle_invoices, summarize_queues,
 };
 use sinbrook_simulator::workload::{Workload, compute_total_debt};
 
@@ -30,6 +30,7 @@ pub struct HostDigest {
     pub usages: Vec<NodeUsage>,
     pub traffic: TrafficTally,
     pub samples: Vec<HostSample>,
+    pub timeline: HostTimeline,
     pub queue_times: Vec<QueueTimes>,
     pub poll_period: Duration,
     /// When a sample last differed from the one before, within the measured phase.
@@ -236,6 +237,8 @@ impl RunDigest {
         logs.days.set_scores(&mut report.score, workload, &plan.days, &share.backlog_balances);
         let traffic: TrafficTally = hosts.iter().map(|host| host.traffic.clone()).sum();
         report.traffic = traffic.build_report(workload, report);
+        let timelines = hosts.iter().map(|host| host.timeline.clone()).collect();
+        report.time_use = Some(TimeUseReport::new(timelines, report.score.seconds_to_90_percent));
     }
 }
 

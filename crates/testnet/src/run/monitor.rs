@@ -12,7 +12,7 @@ use sinbrook_protocol::ledger::MAX_HOP_COUNT;
 use sinbrook_protocol::{Amount, Time};
 use sinbrook_server::api::status::Statistics;
 use sinbrook_simulator::checker::get_resolution_timeout;
-use sinbrook_simulator::report::{NodeCounters, SilenceReport, TrafficTally};
+use sinbrook_simulator::report::{NodeCounters, Phase, SilenceReport, TrafficTally};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
 use super::journal::HostSample;
@@ -175,6 +175,20 @@ impl<'a> Monitor<'a> {
             sample.message_count += state.counters.get_sent_message_count();
         }
         sample
+    }
+
+    /// Returns the messages or the amount of each phase, in the latest polls.
+    pub fn sum_progress(&self) -> BTreeMap<Phase, f64> {
+        let mut progress = BTreeMap::new();
+        for state in self.states.values().map(RefCell::borrow) {
+            *progress.entry(Phase::Lifts).or_default() += state.lifted_amount.0 as f64;
+            for (kind, &count) in &state.counters.sent_messages {
+                if let Some(phase) = Phase::from_message_kind(kind) {
+                    *progress.entry(phase).or_default() += count as f64;
+                }
+            }
+        }
+        progress
     }
 
     /// Returns the time since which every node has been polled.
