@@ -29,23 +29,17 @@ pub struct SetOffPart {
 type Parts = Sides<Vec<SetOffPart>>;
 
 impl OpenItems {
-    /// See [`TrustlineState::sum_set_offs`](crate::TrustlineState::sum_set_offs).
-    pub fn sum_set_offs(
-        &self,
-        creditor: Side,
-        through_sequence: u64,
-        read_stored: RowReader<'_>,
-    ) -> BTreeMap<u64, [Amount; 2]> {
-        let mut sums: BTreeMap<_, [Amount; 2]> = BTreeMap::new();
+    /// See [`TrustlineState::list_set_offs`](crate::TrustlineState::list_set_offs).
+    pub fn list_set_offs(&self, creditor: Side, read_stored: RowReader<'_>) -> BTreeMap<u64, Vec<(u64, Amount)>> {
+        let mut set_offs: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (position, row) in self.changes.read_rows(Queue::SetOffs(creditor), Position::MIN, usize::MAX, read_stored)
         {
             let Row::SetOffs(parts) = row else { continue };
-            let first_index = usize::from(position.sequence >> ROW_INDEX_BITS > through_sequence);
             for (invoice, amount) in parts.iter().filter_map(|part| Some((part.invoice?.0, part.amount))) {
-                sums.entry(invoice).or_default()[first_index..].iter_mut().for_each(|sum| *sum += amount);
+                set_offs.entry(invoice).or_default().push((position.sequence >> ROW_INDEX_BITS, amount));
             }
         }
-        sums
+        set_offs
     }
 
     /// Returns by how much the set-offs after the entry `sequence` have changed the credit on the account of `creditor`.

@@ -168,15 +168,10 @@ impl TrustlineState {
         self.items.find_item(creditor, invoice.id, self.get_set_off_terms(), &read_stored)
     }
 
-    /// Returns what set-offs have paid of each invoice of `creditor`, by its sequence number: in the entries up to
-    /// `through_sequence`, and in all. It reads the whole index of the account's set-offs.
-    pub fn sum_set_offs(
-        &self,
-        creditor: Side,
-        through_sequence: u64,
-        read_stored: RowReader<'_>,
-    ) -> BTreeMap<u64, [Amount; 2]> {
-        self.items.sum_set_offs(creditor, through_sequence, read_stored)
+    /// Returns the set-offs of each invoice of `creditor` in order, by the invoice's sequence number. Each has the sequence
+    /// number of its entry, and its amount. It reads the whole index of the account's set-offs.
+    pub fn list_set_offs(&self, creditor: Side, read_stored: RowReader<'_>) -> BTreeMap<u64, Vec<(u64, Amount)>> {
+        self.items.list_set_offs(creditor, read_stored)
     }
 
     /// Returns what the hold of `issuer` with `number` still covers.

@@ -89,7 +89,7 @@ impl AccountLog for DraftHistory<'_> {
 }
 
 /// One trustline as it will be after the documents so far, by the rules of ledger version 7.
-pub(super) struct AccountDraft<'a> {
+pub(crate) struct AccountDraft<'a> {
     pub account: &'a AccountView,
     pub state: TrustlineState,
     history: DraftHistory<'a>,
@@ -153,7 +153,7 @@ impl<'a> AccountDraft<'a> {
     }
 
     /// Returns whether the log has `saved`, or only the outbox or the plan.
-    pub fn get_state(&self, saved: &SavedDocument) -> ImportState {
+    pub(super) fn get_state(&self, saved: &SavedDocument) -> ImportState {
         if saved.sequence <= self.history.entry_count { ImportState::AlreadySaved } else { ImportState::Queued }
     }
 
@@ -184,7 +184,7 @@ impl<'a> AccountDraft<'a> {
     }
 
     /// Returns the open invoices of `creditor`.
-    pub fn list_open_invoices(&mut self, creditor: Side) -> Vec<SavedDocument> {
+    pub(super) fn list_open_invoices(&mut self, creditor: Side) -> Vec<SavedDocument> {
         let items = self.state.list_items(creditor, &|queue, from, limit| self.history.read_rows(queue, from, limit));
         let sequences: BTreeSet<_> = items.iter().map(|item| item.id.sequence).collect();
         let numbers =
@@ -194,10 +194,16 @@ impl<'a> AccountDraft<'a> {
         open_numbers.filter_map(find_invoice).map(SavedDocument::from).collect()
     }
 
-    /// See [`TrustlineState::sum_set_offs`].
+    /// Returns what set-offs have paid of each invoice of `creditor`, by its sequence number: in the entries up to
+    /// `through_sequence`, and in all.
     pub fn sum_set_offs(&self, creditor: Side, through_sequence: u64) -> BTreeMap<u64, [Amount; 2]> {
-        self.state
-            .sum_set_offs(creditor, through_sequence, &|queue, from, limit| self.history.read_rows(queue, from, limit))
+        let sum_parts = |(invoice, parts): (u64, Vec<(u64, Amount)>)| {
+            let sum_through = |last| parts.iter().filter(|part| part.0 <= last).map(|part| part.1).sum();
+            (invoice, [through_sequence, u64::MAX].map(sum_through))
+        };
+        let set_offs =
+            self.state.list_set_offs(creditor, &|queue, from, limit| self.history.read_rows(queue, from, limit));
+        set_offs.into_iter().map(sum_parts).collect()
     }
 
     /// Plans `document`, and returns the index of the first document that issues it. The log may already have it.
@@ -227,7 +233,7 @@ impl<'a> AccountDraft<'a> {
     }
 
     /// Holds the open invoice `saved` like a new one if the peer is older, because a kill may have separated the two.
-    pub fn hold_for_old_peer(&mut self, saved: &SavedDocument) {
+    pub(super) fn hold_for_old_peer(&mut self, saved: &SavedDocument) {
         if !self.has_statements() {
             let invoices = std::slice::from_ref(&saved.number);
             self.add_old_peer_documents(build_hold(&saved.number, saved.amount, invoices, false));

@@ -19,6 +19,7 @@ use super::identity::{DocumentMatch, NumberIndex, SavedDocument};
 use super::moved::MovedInvoices;
 use super::report::{ImportPlan, RowEffect, RowResult};
 use super::{COVERED_REASON, Planner, Row, convert_result};
+use crate::payments::CAP_PREFIX;
 
 pub(super) const UNPOSTED_BILL_REASON: &str = "the supplier has posted no invoice with this number";
 
@@ -300,7 +301,12 @@ impl<'a> AccountRows<'a> {
         } else {
             today.to_string()
         };
-        draft.add_document(Document { number: format!("cap {} {open} {period}", hash_text(&saved.number)), body }).ok();
+        draft
+            .add_document(Document {
+                number: format!("{CAP_PREFIX}{} {open} {period}", hash_text(&saved.number)),
+                body,
+            })
+            .ok();
     }
 
     fn plan_known_invoice(&mut self, draft: &mut AccountDraft, item: &ImportItem, saved: &SavedDocument) -> RowResult {

@@ -30,7 +30,8 @@ use sinbrook_protocol::{Amount, LinkId};
 
 use self::counterparties::LinkResult;
 pub use self::documents::PlannedDocuments;
-use self::draft::{AccountDraft, DraftReader};
+pub(crate) use self::draft::AccountDraft;
+use self::draft::DraftReader;
 use self::moved::MovedInvoices;
 pub use self::options::{ImportContext, ImportOptions};
 pub use self::report::{

@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 use jiff::civil::Date;
 use sinbrook_formats::calendar::{to_civil_date, to_protocol_date};
 use sinbrook_protocol::ledger::{
-    Document, DocumentBody, DocumentKey, DocumentKind, History, Side, Source, TrustlineState,
+    Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, History, Side, Source, TrustlineState,
 };
 use sinbrook_protocol::{LinkId, TrustlineId};
 use sinbrook_reports::ReportError;
 
 use super::PaymentError;
+
+const POSTED_DAY_PREFIX: &str = "posted through ";
 
 /// The firm's own settings.
 #[derive(Clone, Debug)]
@@ -102,11 +104,12 @@ impl FirmView {
     }
 }
 
-/// Returns the attestation that the log has all credits up to `day`. With the source `bank` it needs the `first_day` of
-/// the statement.
-pub fn build_posted_through(day: Date, first_day: Option<Date>) -> Document {
-    let number = format!("posted through {day}{}", first_day.map(|day| format!(" from {day}")).unwrap_or_default());
-    let (day, first_day) = (to_protocol_date(day), first_day.map(to_protocol_date));
+/// Returns the attestation that the log has all credits up to `day`. With the source `bank` it needs the first day of
+/// the files, and a hash of their formats.
+pub fn build_posted_through(day: Date, bank_files: Option<(Date, &str)>) -> Document {
+    let suffix = bank_files.map(|(first_day, format_hash)| format!(" from {first_day} {format_hash}"));
+    let number = format!("{POSTED_DAY_PREFIX}{day}{}", suffix.unwrap_or_default());
+    let (day, first_day) = (to_protocol_date(day), bank_files.map(|(first_day, _)| to_protocol_date(first_day)));
     Document { number, body: DocumentBody::PostedThrough { day, first_day } }
 }
 
@@ -155,9 +158,16 @@ impl<'a> Account<'a> {
 
     /// Returns this firm's saved or unsaved document of `kind` with exactly `number`.
     pub fn find_own_document(&mut self, kind: DocumentKind, number: &str) -> Option<Document> {
+        self.find_own_record(kind, number).map(|record| record.document)
+    }
+
+    /// Returns the same with its entry. An unsaved document has the highest sequence number, and the log's latest time.
+    pub(super) fn find_own_record(&mut self, kind: DocumentKind, number: &str) -> Option<DocumentRecord> {
         let key = DocumentKey { issuer: self.view.side, kind, number: number.into() };
-        let saved = self.log.find_document(&key).map(|record| record.document);
-        saved.or_else(|| self.unsaved.get(&(kind, key.number)).cloned())
+        self.log.find_document(&key).or_else(|| {
+            let document = self.unsaved.get(&(kind, key.number))?.clone();
+            Some(DocumentRecord { sequence: u64::MAX, booked_at: self.state.booked_at, is_held: false, document })
+        })
     }
 
     /// Returns up to `limit` saved and as many unsaved numbers of this firm's documents of `kind` that start with `prefix`.
@@ -178,6 +188,15 @@ impl<'a> Account<'a> {
 
     pub(super) fn iter_unsaved(&self) -> impl Iterator<Item = &Document> {
         self.unsaved.values()
+    }
+
+    /// Returns the first day since which all bank statements of this account have had the formats of `format_hash`.
+    pub(super) fn find_format_start(&self, format_hash: &str) -> Option<Date> {
+        let mut numbers = self.list_own_numbers(DocumentKind::Account, POSTED_DAY_PREFIX, usize::MAX);
+        numbers.sort_unstable();
+        let parse_first_day =
+            |number: &String| number.strip_suffix(format_hash)?.trim_end().rsplit(' ').next()?.parse().ok();
+        numbers.iter().rev().map_while(parse_first_day).last()
     }
 
     /// Returns whether this firm has ever invoiced the peer.

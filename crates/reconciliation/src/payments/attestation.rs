@@ -1,45 +1,41 @@
-//! Keeps a posted day from ending news of money that nothing has booked.
+//! Keeps a posted day from ending news of money that the source has not booked.
 //!
 //! A posted day ends the caps and the pending credits that it covers, because the owner attests that the source has their
-//! money. That is evidently false if the log has no credit at all that may be this money. Such news becomes a question.
-//! Only dates and invoice numbers decide that, and no amount.
+//! money. That is evidently false as far as the log has less money than the news shows. Such news becomes a question. The
+//! amounts only select the questions, and book nothing.
 
-use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use jiff::civil::Date as CivilDate;
 use sinbrook_formats::calendar::to_protocol_date;
 use sinbrook_formats::numbers::hash_text;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{
-    CreditOrigin, Date, Document, DocumentBody, DocumentKey, DocumentKind, PendingCredit, Position, Source,
+    CreditOrigin, Date, Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, PendingCredit, Position,
+    Source,
 };
 
+use super::entered::{EnteredCredit, EnteredCredits};
 use super::numbers::{format_number, split_number};
 use super::{Account, format_text};
+use crate::import::AccountDraft;
 
+/// Starts the number of a cap. Its day ends it.
+pub(crate) const CAP_PREFIX: &str = "cap ";
 /// Starts the numbers of the holds that releases up to 0.4.0 derived from a reduced row of an import.
 const IMPORT_HOLD_PREFIX: &str = "import ";
-pub(super) const UNENTERED_CAUSE: &str = "its day is attested, but no payment was entered that may be this one";
-const REDUCED_CAUSE: &str = "a file showed this much as paid or credited, and nothing is booked for it";
+const CREDIT_KINDS: [DocumentKind; 2] = [DocumentKind::Payment, DocumentKind::CreditNote];
+pub(super) const UNENTERED_CAUSE: &str = "its day is attested, but the entered payments do not cover it";
+const REDUCED_CAUSE: &str = "a file showed this much as paid or credited, and it is not booked";
 
-/// Payments and credit notes, each with the day on which it was entered. One that is not saved yet has none.
-pub(super) struct EnteredCredits(Vec<(Option<Date>, Document)>);
-
-impl EnteredCredits {
-    /// Returns whether a payment that records no bank row may be the money of a row of `day` that names `invoices`.
-    pub fn may_record_row(&self, day: Date, invoices: &[String]) -> bool {
-        self.list_candidates(day, invoices)
-            .any(|document| document.get_kind() == DocumentKind::Payment && split_number(&document.number).is_none())
-    }
-
-    /// Returns those from `day` on that are not only for other invoices than `invoices`.
-    fn list_candidates<'a>(&'a self, day: Date, invoices: &'a [String]) -> impl Iterator<Item = &'a Document> {
-        let later = self.0.iter().filter(move |(other, _)| other.is_none_or(|other| other >= day));
-        later.map(|(_, document)| document).filter(move |document| {
-            let named = document.get_named_invoices();
-            named.is_empty() || invoices.is_empty() || named.iter().any(|number| invoices.contains(number))
-        })
-    }
+/// What the latest file with a reduced row of an invoice has shown.
+struct ReducedRow {
+    invoice: DocumentRecord,
+    open: Amount,
+    /// The day of the import.
+    day: Date,
+    /// The entry of the row, which follows every set-off that the file can have.
+    sequence: u64,
 }
 
 impl Account<'_> {
@@ -49,35 +45,16 @@ impl Account<'_> {
         if source == Source::Books {
             return Vec::new();
         }
-        let (mut rows, mut open_credits) = (Vec::new(), Vec::new());
-        self.visit_open_credits(|number, credit, _| {
-            if credit.origin == CreditOrigin::BankCredit && source == Source::Typed && credit.day <= day {
-                rows.push((number.to_owned(), credit.clone()));
+        let (ending_credits, mut lasting_credits) = self.split_pending_credits(source, day);
+        let mut questions = self.ask_about_credits(ending_credits);
+        lasting_credits.0.extend(questions.iter().map(|question| EnteredCredit::new(None, question)));
+        for (shown_amount, credit) in [self.list_unbooked_rows(day), self.list_unbooked_import_holds(day)].concat() {
+            // A pending credit keeps that money out of set-offs by itself.
+            if !lasting_credits.take_amount(credit.amount, |other| other.may_pay(day, &credit.invoices)) {
+                let number = format!("reduction {} {shown_amount}", hash_text(&credit.invoices.join(" ")));
+                questions.push(build_question(number, credit, REDUCED_CAUSE));
             }
-            if !matches!(credit.origin, CreditOrigin::OwnDebit | CreditOrigin::UnclearDebit) {
-                open_credits.push(credit.invoices.clone());
-            }
-        });
-        let mut reductions = [self.list_ending_caps(day), self.list_ending_import_holds(day)].concat();
-        // An open pending credit keeps that money out of set-offs by itself.
-        reductions.retain(|credit| {
-            !open_credits
-                .iter()
-                .any(|named| named.is_empty() || named.iter().any(|other| credit.invoices.contains(other)))
-        });
-        let first_day = rows.iter().map(|(_, credit)| credit).chain(&reductions).map(|credit| credit.day).min();
-        let Some(entered) = first_day.map(|day| self.read_entered_credits(day)) else { return Vec::new() };
-        rows.retain(|(_, credit)| !entered.may_record_row(credit.day, &credit.invoices));
-        reductions.retain(|credit| entered.list_candidates(credit.day, &credit.invoices).next().is_none());
-        let row_questions = rows.into_iter().filter_map(|(number, credit)| {
-            let number = format_number(split_number(&number)?.0, self.view.id, &number);
-            Some(build_question(number, credit, UNENTERED_CAUSE))
-        });
-        let reduction_questions = reductions.into_iter().map(|credit| {
-            let number = format!("reduction {} {}", hash_text(&credit.invoices.join(" ")), credit.amount);
-            build_question(number, PendingCredit { day, ..credit }, REDUCED_CAUSE)
-        });
-        let mut questions = Vec::from_iter(row_questions.chain(reduction_questions));
+        }
         questions.retain(|question| {
             let is_new = self.find_own_document(DocumentKind::PendingCredit, &question.number).is_none();
             self.add_document(question.clone());
@@ -86,27 +63,132 @@ impl Account<'_> {
         questions
     }
 
-    /// Returns what each cap that `day` ends takes off an invoice on which only set-offs are booked, with its issue date.
-    fn list_ending_caps(&mut self, day: Date) -> Vec<PendingCredit> {
-        let side = self.view.side;
-        let mut items = self.state.list_items(side, &|queue, from, limit| self.log.read_rows(queue, from, limit));
-        items.retain(|item| item.remainder == item.ceiling && item.get_limits().cap.is_some_and(|cap| cap.1 < day));
-        if items.is_empty() {
-            return Vec::new();
-        }
-        let numbers = self.log.list_numbers(side, DocumentKind::Invoice, "", usize::MAX);
-        let find_reduction = |(number, sequence): (String, u64)| {
-            let item = &items[items.binary_search_by_key(&sequence, |item| item.id.sequence).ok()?];
-            let total = self.find_own_document(DocumentKind::Invoice, &number)?.get_amount()?;
-            // The cap has the set-offs deducted, which the file may have had already.
-            let amount = item.remainder - item.get_limits().cap?.0 - (total - item.ceiling);
-            (amount > Amount::ZERO).then(|| build_credit(amount, item.issue_date, vec![number]))
-        };
-        numbers.into_iter().filter_map(find_reduction).collect()
+    /// Returns the pending credits that `day` ends although `source` need not book them, and those that outlast it.
+    fn split_pending_credits(
+        &mut self,
+        source: Source,
+        day: Date,
+    ) -> (BTreeMap<String, PendingCredit>, EnteredCredits) {
+        let planned = self.iter_unsaved().filter_map(|document| match &document.body {
+            DocumentBody::PendingCredit(credit) if !self.has_unsaved(DocumentKind::Dismissal, &document.number) => {
+                Some((document.number.clone(), credit.clone()))
+            }
+            _ => None,
+        });
+        let (mut credits, mut lasting_credits) = (BTreeMap::from_iter(planned), EnteredCredits::default());
+        credits.retain(|number, _| !self.has_unsaved(DocumentKind::Payment, number));
+        self.visit_open_credits(|number, credit, _| drop(credits.insert(number.into(), credit.clone())));
+        credits.retain(|number, credit| match credit.origin {
+            CreditOrigin::OwnDebit | CreditOrigin::UnclearDebit => false,
+            CreditOrigin::BankCredit if credit.day <= day => source == Source::Typed,
+            CreditOrigin::Receipt | CreditOrigin::CreditNote if credit.day <= day => true,
+            _ => {
+                let document = Document { number: number.clone(), body: DocumentBody::PendingCredit(credit.clone()) };
+                lasting_credits.0.push(EnteredCredit::new(None, &document));
+                false
+            }
+        });
+        (credits, lasting_credits)
     }
 
-    /// Returns the holds of earlier releases on reduced rows that `day` ends, each with the day of its entry.
-    fn list_ending_import_holds(&mut self, day: Date) -> Vec<PendingCredit> {
+    /// Returns a question for each of `credits`, by number, that the entries do not cover.
+    fn ask_about_credits(&mut self, credits: BTreeMap<String, PendingCredit>) -> Vec<Document> {
+        let (id, mut questions) = (self.view.id, Vec::new());
+        // The same money may be both a bank row and a receipt.
+        for origin in [CreditOrigin::BankCredit, CreditOrigin::Receipt, CreditOrigin::CreditNote] {
+            let credits = credits.iter().filter(|(_, credit)| credit.origin == origin);
+            let Some(first_day) = credits.clone().map(|(_, credit)| credit.day).min() else { continue };
+            let is_credit_note = origin == CreditOrigin::CreditNote;
+            let kind = if is_credit_note { DocumentKind::CreditNote } else { DocumentKind::Payment };
+            let mut entered = self.read_entered_credits(&[kind], first_day);
+            for (number, credit) in credits {
+                let PendingCredit { amount, day, ref invoices, .. } = *credit;
+                let (number, cause) = match split_number(number) {
+                    Some(_) if entered.take_row_amount(amount, day, invoices) => continue,
+                    Some((prefix, ..)) => (format_number(prefix, id, number), UNENTERED_CAUSE),
+                    None if entered.take_amount(amount, |other| other.may_pay(day, invoices)) => continue,
+                    None => (format!("unbooked {}", hash_text(number)), REDUCED_CAUSE),
+                };
+                questions.push(build_question(number, credit.clone(), cause));
+            }
+        }
+        questions
+    }
+
+    /// Returns the rows whose caps `day` ends. Their invoices may be closed by now.
+    fn list_ending_rows(&mut self, day: Date) -> Vec<ReducedRow> {
+        let (side, old_day) = (self.view.side, self.state.get_account(self.view.side).posted_through);
+        let mut items = self.state.list_items(side, &|queue, from, limit| self.log.read_rows(queue, from, limit));
+        items.retain(|item| item.get_limits().is_imported && item.get_limits().cap.is_some_and(|cap| cap.1 < day));
+        let mut numbers =
+            self.log.list_numbers(side, DocumentKind::Invoice, "", if items.is_empty() { 0 } else { usize::MAX });
+        numbers.retain(|(_, sequence)| items.binary_search_by_key(sequence, |item| item.id.sequence).is_ok());
+        let mut keys = Vec::from_iter(numbers.into_iter().map(|(number, _)| (DocumentKind::Invoice, number)));
+        let is_current = |number: &String| {
+            let cap_day = number.rsplit(' ').next().and_then(|text| text.parse().ok());
+            cap_day.is_some_and(|cap_day| Some(to_protocol_date(cap_day)) >= old_day)
+        };
+        let cap_numbers = self.list_own_numbers(DocumentKind::Account, CAP_PREFIX, usize::MAX).into_iter();
+        keys.extend(cap_numbers.filter(is_current).map(|number| (DocumentKind::Account, number)));
+        let mut rows = BTreeMap::<String, ReducedRow>::new();
+        for (kind, number) in keys {
+            let Some(record) = self.find_own_record(kind, &number) else { continue };
+            let (number, open, day) = match record.document.body {
+                DocumentBody::ImportedInvoice { open: Some(open), .. } => (number, open, record.booked_at.get_date()),
+                DocumentBody::Cap { invoice, open, day, .. } => (invoice, open, day),
+                _ => continue,
+            };
+            let is_latest = rows.get(&number).is_none_or(|other| (other.day, open) < (day, other.open));
+            if let Some(invoice) = self.find_own_record(DocumentKind::Invoice, &number).filter(|_| is_latest) {
+                rows.insert(number, ReducedRow { invoice, open, day, sequence: record.sequence });
+            }
+        }
+        rows.into_values().filter(|row| row.day < day).collect()
+    }
+
+    /// Returns what each row whose cap `day` ends has shown as paid, and the part that is not booked, if there is one.
+    fn list_unbooked_rows(&mut self, day: Date) -> Vec<(Amount, PendingCredit)> {
+        let (rows, side) = (self.list_ending_rows(day), self.view.side);
+        let get_issue_date =
+            |row: &ReducedRow| row.invoice.document.get_date().unwrap_or(row.invoice.booked_at.get_date());
+        let Some(first_day) = rows.iter().map(get_issue_date).min() else { return Vec::new() };
+        let (mut named_credits, mut unnamed) = self.read_entered_credits(&CREDIT_KINDS, first_day).group_by_invoice();
+        let mut set_offs = self.state.list_set_offs(side, &|queue, from, limit| self.log.read_rows(queue, from, limit));
+        let unsaved = Vec::from_iter(self.iter_unsaved().cloned());
+        // The ledger's rules say which invoices the unsaved credits will pay.
+        let mut draft = AccountDraft::new(self.view, self.state.clone(), self.log, day.get_start());
+        draft.apply_queued_documents();
+        unsaved.into_iter().for_each(|document| drop(draft.apply_document(document)));
+        let find_unbooked_amount = |row: ReducedRow| {
+            let (total, issue_date) = (row.invoice.document.get_amount()?, get_issue_date(&row));
+            let (invoices, parts) = (vec![row.invoice.document.number], set_offs.remove(&row.invoice.sequence));
+            let (mut shown_amount, mut booked_amount, mut may_be_in_file) = (total - row.open, total, true);
+            for (sequence, amount) in parts.unwrap_or_default() {
+                // A bookkeeper books the set-offs in their order.
+                may_be_in_file &= sequence < row.sequence && amount <= shown_amount;
+                shown_amount -= if may_be_in_file { amount } else { Amount::ZERO };
+                booked_amount -= amount;
+            }
+            booked_amount -= draft.find_open_invoice(side, &invoices[0]).map(|item| item.remainder).unwrap_or_default();
+            // The file cannot have money that is dated after its import.
+            let sum_credits = |credits: &EnteredCredits, is_late: bool| {
+                credits
+                    .sum_amounts(|credit| (credit.date > Some(row.day)) == is_late && credit.may_pay(issue_date, &[]))
+            };
+            let named = named_credits.remove(&invoices[0]).unwrap_or_default();
+            booked_amount -= sum_credits(&named, true);
+            let early_amount = booked_amount.min(sum_credits(&named, false) + sum_credits(&unnamed, false));
+            let amount = shown_amount - early_amount.max(booked_amount - sum_credits(&unnamed, true)).max(Amount::ZERO);
+            // The ledger gives a payment without a number to the oldest invoice, and a bookkeeper to the one that fits.
+            let is_early = |credit: &EnteredCredit| credit.date <= Some(row.day) && credit.may_pay(issue_date, &[]);
+            (amount > Amount::ZERO && !unnamed.take_equal_credit(shown_amount - sum_credits(&named, false), is_early))
+                .then(|| (shown_amount, build_credit(amount, day, invoices)))
+        };
+        rows.into_iter().filter_map(find_unbooked_amount).collect()
+    }
+
+    /// Does the same for the holds that earlier releases have derived from reduced rows.
+    fn list_unbooked_import_holds(&mut self, day: Date) -> Vec<(Amount, PendingCredit)> {
         let side = self.view.side;
         if self.log.list_numbers(side, DocumentKind::Hold, IMPORT_HOLD_PREFIX, 1).is_empty() {
             return Vec::new();
@@ -114,35 +196,21 @@ impl Account<'_> {
         let read_rows = |queue, from, limit| self.log.read_rows(queue, from, limit);
         let mut records = self.state.list_pending_credits(side, false, Position::MIN, usize::MAX, &read_rows);
         records.retain(|record| record.credit.origin == CreditOrigin::DerivedHold && record.credit.day <= day);
-        let records = records.into_iter().filter(|record| record.number.starts_with(IMPORT_HOLD_PREFIX));
-        records
-            .filter_map(|record| {
-                let key = DocumentKey { issuer: side, kind: DocumentKind::Hold, number: record.number };
-                let hold = self.log.find_document(&key).filter(|_| record.credit.amount > Amount::ZERO)?;
-                Some(build_credit(
-                    record.credit.amount,
-                    hold.booked_at.get_date(),
-                    hold.document.get_named_invoices().into(),
-                ))
-            })
-            .collect()
-    }
-
-    /// Returns this firm's payments and credit notes that were entered from `first_day` on.
-    pub(super) fn read_entered_credits(&mut self, first_day: Date) -> EnteredCredits {
-        let (issuer, kinds) = (self.view.side, [DocumentKind::Payment, DocumentKind::CreditNote]);
-        let unsaved = self.iter_unsaved().filter(|document| kinds.contains(&document.get_kind()));
-        let mut credits = Vec::from_iter(unsaved.map(|document| (None, document.clone())));
-        for kind in kinds {
-            let mut numbers = self.log.list_numbers(issuer, kind, "", usize::MAX);
-            numbers.sort_unstable_by_key(|(_, sequence)| Reverse(*sequence));
-            let records = numbers
-                .into_iter()
-                .filter_map(|(number, _)| self.log.find_document(&DocumentKey { issuer, kind, number }));
-            let dated = records.map(|record| (Some(record.booked_at.get_date()), record.document));
-            credits.extend(dated.take_while(|(day, _)| *day >= Some(first_day)));
-        }
-        EnteredCredits(credits)
+        records.retain(|record| record.number.starts_with(IMPORT_HOLD_PREFIX) && record.credit.amount > Amount::ZERO);
+        let holds = Vec::from_iter(records.into_iter().filter_map(|record| {
+            let hold = self.log.find_document(&DocumentKey {
+                issuer: side,
+                kind: DocumentKind::Hold,
+                number: record.number,
+            })?;
+            Some((hold.booked_at.get_date(), record.credit.amount, hold.document.get_named_invoices().to_vec()))
+        }));
+        let Some(first_day) = holds.iter().map(|(day, ..)| *day).min() else { return Vec::new() };
+        let mut entered = self.read_entered_credits(&CREDIT_KINDS, first_day);
+        let unbooked = holds.into_iter().filter(|(hold_day, amount, invoices)| {
+            !entered.take_amount(*amount, |credit| credit.may_pay(*hold_day, invoices))
+        });
+        unbooked.map(|(_, amount, invoices)| (amount, build_credit(amount, day, invoices))).collect()
     }
 }
 

@@ -1,12 +1,13 @@
 //! Turns news of money into documents: bank statements, typed payments and credit notes, and the owner's decisions.
 //!
-//! Each planner is a function of its input and of the logs, and does no IO of its own. All state is in the logs, and no
-//! rule compares two amounts to decide whether they are the same money. `docs/payments.md` is the manual.
+//! Each planner is a function of its input and of the logs, and does no IO of its own. All state is in the logs, and a
+//! comparison of amounts can only select a question. `docs/payments.md` is the manual.
 
 mod account;
 mod archive;
 mod attestation;
 mod classification;
+mod entered;
 mod numbers;
 mod statement;
 #[cfg(test)]
@@ -16,6 +17,7 @@ mod typed;
 
 pub use account::{Account, AccountLog, AccountView, FirmView, LogReader, build_posted_through};
 pub use archive::ArchivedTransfer;
+pub(crate) use attestation::CAP_PREFIX;
 pub use statement::{
     BankEffect, BankReport, MatchedTransaction, PlannedDocument, StatementOptions, StatementPlan, plan_statements,
 };

@@ -11,17 +11,20 @@ use serde::Serialize;
 use sinbrook_formats::calendar::{to_civil_date, to_protocol_date};
 use sinbrook_formats::import::bank::{BankLayout, BankStatement, BankTransaction};
 use sinbrook_formats::import::{ColumnLayout, ImportState, RowOutcome, SkippedItem};
+use sinbrook_formats::table::normalize_keyword;
 use sinbrook_protocol::ledger::{CreditOrigin, Document, DocumentBody, DocumentKind, PendingCredit, Source};
 use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 use utoipa::ToSchema;
 
-use super::attestation::{EnteredCredits, UNENTERED_CAUSE, build_question};
+use super::attestation::{UNENTERED_CAUSE, build_question};
 use super::classification::{Classifier, Part, Role};
+use super::entered::EnteredCredits;
 use super::numbers::{
     CREDIT_LABEL, OWN_DEBIT_LABEL, RETURN_LABEL, format_number, format_prefix, get_transfer_id, list_row_keys,
     split_number,
 };
 use super::{Account, AccountView, FirmView, LogReader, PaymentError, build_posted_through, format_text};
+use sinbrook_formats::numbers::hash_text;
 
 /// The days that a transfer may take from the debtor's account to the creditor's.
 const MAX_TRANSFER_DAYS: i32 = 5;
@@ -143,8 +146,8 @@ struct Row {
 struct FileDates {
     first_day: Option<Date>,
     last_day: Option<Date>,
-    /// See [`BankStatement::missing_dates`].
-    missing_dates: [bool; 2],
+    /// Equal for the files of one import that have the same layout and columns.
+    format_index: usize,
 }
 
 /// Plans the import of `statements`, which the owner hands in together. `views` are all trustlines, indexed by link.
@@ -167,8 +170,13 @@ pub fn plan_statements(
     let transactions = statements.iter().flat_map(|statement| statement.items.iter().chain(&statement.cancelled));
     let classifier = Classifier::load(&firm.currency, &views, logs, transactions)?;
     let (mut plan, mut rows_by_link) = (StatementPlan::default(), BTreeMap::new());
+    let formats = BTreeSet::from_iter(statements.iter().map(describe_format));
+    let format_hash = &hash_text(&format!("{formats:?}"));
     for (index, statement) in statements.into_iter().enumerate() {
-        plan.reports.push(classify_rows(&classifier, &views, statement, index, &mut rows_by_link));
+        let (first_day, last_day) = (statement.get_first_day(), statement.get_last_day());
+        let file_dates =
+            FileDates { first_day, last_day, format_index: formats.range(..describe_format(&statement)).count() };
+        plan.reports.push(classify_rows(&classifier, &views, statement, (index, file_dates), &mut rows_by_link));
     }
     drop(classifier);
     let mut gap_days = Vec::new();
@@ -189,10 +197,12 @@ pub fn plan_statements(
         if !rows.is_empty() || new_day.is_some() {
             let period = Period { source, old_day, new_day };
             view.read(logs, |account| {
-                AccountPlanner { account, firm, options, period, entered: None, plan: &mut plan }.plan_rows(rows)
+                AccountPlanner { account, firm, options, period, format_hash, entered: None, plan: &mut plan }
+                    .plan_rows(rows)
             })?;
         }
-        plan.attestations.extend(new_day.map(|day| (link, build_posted_through(day, next_day))));
+        plan.attestations
+            .extend(new_day.map(|day| (link, build_posted_through(day, next_day.map(|day| (day, &**format_hash))))));
     }
     let warning = describe_days(firm, posted_through, &gap_days);
     for report in &mut plan.reports {
@@ -203,6 +213,12 @@ pub fn plan_statements(
     }
     plan.remove_skipped_items();
     Ok(plan)
+}
+
+/// Returns what is the same for all files that one bank exports in one way. Another format may date a row differently.
+fn describe_format(statement: &BankStatement) -> String {
+    let names = statement.column_layout.columns.iter().map(|column| normalize_keyword(&column.name));
+    format!("{:?} {}", statement.layout, Vec::from_iter(names).join(" "))
 }
 
 /// Returns why the credits of an import are not booked, if the owner can change that.
@@ -228,11 +244,9 @@ fn classify_rows(
     classifier: &Classifier,
     views: &[AccountView],
     statement: BankStatement,
-    report_index: usize,
+    (report_index, file_dates): (usize, FileDates),
     rows_by_link: &mut BTreeMap<LinkId, Vec<Row>>,
 ) -> BankReport {
-    let (first_day, last_day) = (statement.get_first_day(), statement.get_last_day());
-    let file_dates = FileDates { first_day, last_day, missing_dates: statement.missing_dates };
     let BankStatement { layout, items: transactions, mut skipped, cancelled, column_layout, .. } = statement;
     let (keys, booked_count) = (list_row_keys(transactions.iter().chain(&cancelled)), transactions.len());
     let empty_rows = skipped.iter().filter(|row| row.amount.is_none() && classifier.is_peer(&row.counterparty));
@@ -324,6 +338,7 @@ struct AccountPlanner<'a, 'b> {
     firm: &'a FirmView,
     options: &'a StatementOptions,
     period: Period,
+    format_hash: &'a str,
     /// With the source `typed`, the credits since the first row, if that is of a posted day.
     entered: Option<EnteredCredits>,
     plan: &'a mut StatementPlan,
@@ -335,18 +350,18 @@ impl AccountPlanner<'_, '_> {
         let first_day = rows.iter().map(|row| self.get_item(row).transaction.booking_date).min();
         self.entered = (first_day
             .filter(|day| self.period.source == Source::Typed && Some(*day) <= self.period.old_day))
-        .map(|day| self.account.read_entered_credits(to_protocol_date(day)));
+        .map(|day| self.account.read_entered_credits(&[DocumentKind::Payment], to_protocol_date(day)));
         // The number of rows with each prefix that this import books or asks about without a pending credit of their own.
         let mut new_counts = BTreeMap::<String, usize>::new();
         rows.sort_by(|first, second| (first.item_index.0, &first.prefix).cmp(&(second.item_index.0, &second.prefix)));
-        // The prefixes of the earlier files' rows, by the dates that those files lack.
+        // The prefixes of the earlier files' rows, each with the format of its file.
         let mut earlier_prefixes = BTreeSet::new();
         for file_rows in rows.chunk_by(|first, second| first.item_index.0 == second.item_index.0) {
             let mut absent_counts = self.count_absent_payments(file_rows, &earlier_prefixes);
             for group in file_rows.chunk_by(|first, second| first.prefix == second.prefix) {
                 let count = self.plan_group(group, &mut absent_counts);
                 *new_counts.entry(group[0].prefix.clone()).or_default() += count;
-                earlier_prefixes.insert((group[0].prefix.as_str(), group[0].file_dates.missing_dates));
+                earlier_prefixes.insert((group[0].prefix.as_str(), group[0].file_dates.format_index));
             }
         }
         let reports = &self.plan.reports;
@@ -362,13 +377,15 @@ impl AccountPlanner<'_, '_> {
     }
 
     /// Counts by prefix the payments that the file of `rows` lacks, and may show on another day: it covers their day, or
-    /// they are among the `earlier_prefixes` of a file with other date columns.
+    /// they come from another format, in an earlier import or among the `earlier_prefixes` of this one.
     fn count_absent_payments(
         &self,
         rows: &[Row],
-        earlier_prefixes: &BTreeSet<(&str, [bool; 2])>,
+        earlier_prefixes: &BTreeSet<(&str, usize)>,
     ) -> BTreeMap<String, usize> {
-        let (FileDates { first_day, last_day, missing_dates }, mut counts) = (rows[0].file_dates, BTreeMap::new());
+        let (FileDates { first_day, last_day, format_index }, mut counts) = (rows[0].file_dates, BTreeMap::new());
+        let format_start = self.account.find_format_start(self.format_hash);
+        let has_earlier_format = |day| Some(day) <= self.period.old_day && format_start.is_none_or(|start| day < start);
         let booking_rows =
             rows.iter().filter(|row| self.period.source == Source::Bank && matches!(row.role, Role::Credit));
         let days = BTreeSet::from_iter(booking_rows.map(|row| self.get_item(row).transaction.value_date));
@@ -378,8 +395,11 @@ impl AccountPlanner<'_, '_> {
                 BTreeSet::from_iter(self.account.list_own_numbers(DocumentKind::Payment, &month_prefix, usize::MAX))
             {
                 let Some((prefix, day, _)) = split_number(&number) else { continue };
-                let mut formats = earlier_prefixes.range((prefix, [false; 2])..=(prefix, [true; 2]));
-                if (first_day..=last_day).contains(&Some(day)) || formats.any(|(_, other)| *other != missing_dates) {
+                let mut formats = earlier_prefixes.range((prefix, 0)..=(prefix, usize::MAX));
+                if (first_day..=last_day).contains(&Some(day))
+                    || has_earlier_format(day)
+                    || formats.any(|(_, other)| *other != format_index)
+                {
                     *counts.entry(prefix.to_owned()).or_insert(0_usize) += 1;
                 }
             }
@@ -405,12 +425,12 @@ impl AccountPlanner<'_, '_> {
         &self.plan.reports[row.item_index.0].items[row.item_index.1]
     }
 
-    /// Returns whether the credit `row` follows the last complete export, and no typed payment may be its money.
-    fn is_unentered(&self, row: &Row) -> bool {
-        let (item, side) = (self.get_item(row), self.account.view.side);
+    /// Returns whether the credit `row` follows the last complete export, and the typed payments do not cover it.
+    fn is_unentered(&mut self, row: &Row) -> bool {
+        let (item, side) = (&self.plan.reports[row.item_index.0].items[row.item_index.1], self.account.view.side);
         let day = to_protocol_date(item.transaction.booking_date);
         self.account.state.get_account(side).statements[side].is_none_or(|header| header.posted_through < day)
-            && self.entered.as_ref().is_some_and(|entered| !entered.may_record_row(day, &item.invoices))
+            && self.entered.as_mut().is_some_and(|entered| !entered.take_row_amount(row.amount, day, &item.invoices))
     }
 
     /// Plans the `rows` of one file whose numbers have the same prefix. Returns how many are new to the log, and no
@@ -466,7 +486,7 @@ impl AccountPlanner<'_, '_> {
 
     /// Decides about a `row` that no document records. With `has_similar`, the log has another row of its day and
     /// amount that its file lacks.
-    fn choose_action(&self, row: &Row, has_similar: bool) -> Action {
+    fn choose_action(&mut self, row: &Row, has_similar: bool) -> Action {
         let Period { source, old_day, new_day } = self.period;
         let day = Some(self.get_item(row).transaction.booking_date);
         let is_archived = day <= self.options.archived_days.get(&self.account.view.id).copied();

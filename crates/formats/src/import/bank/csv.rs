@@ -47,7 +47,6 @@ pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankS
     let direction = DirectionReader::new(&cells, &balances);
     ignore_descriptive_columns(&mut cells, &mapping, direction.is_signed());
     let mut statement = BankStatement { column_layout: ColumnLayout::new(&cells, &mapping), ..Default::default() };
-    statement.missing_dates = [Field::ValueDate, Field::BookingDate].map(|field| !cells.has_field(field));
     let mut unread_columns: Vec<_> = cells.list_unassigned_columns().chain(cells.list_columns(Field::Ignore)).collect();
     let is_name =
         |column: &Column| !mapping.is_given(Field::Counterparty) && mentions_field(column, &[Field::Counterparty]);

@@ -92,9 +92,6 @@ pub struct BankStatement {
     /// The first day of the period that the file states.
     #[serde(skip)]
     pub period_start: Option<Date>,
-    /// Whether the file has no column for the value date, and none for the booking date.
-    #[serde(skip)]
-    pub missing_dates: [bool; 2],
     /// How the columns of a CSV file are read.
     #[serde(flatten)]
     pub column_layout: ColumnLayout,

@@ -208,10 +208,14 @@ impl Mill {
             ["posted-through", day] => {
                 return self.post_day(index, Some(parse_day(day)), build_posted_through(parse_day(day), None));
             }
-            ["cap", invoice, open] => {
-                let day = self.list_views()[index].get_source().1.map(to_protocol_date).unwrap();
-                let (list, open) = (ItemList::Receivables, parse_amount(open));
-                (OWN_SIDE, &*format!("cap {}", day.0), DocumentBody::Cap { list, invoice: invoice.into(), open, day })
+            ["cap", invoice, open, ref days @ ..] => {
+                let day = days.first().map(|day| parse_day(day)).or(self.list_views()[index].get_source().1).unwrap();
+                let (list, invoice, open) = (ItemList::Receivables, invoice.into(), parse_amount(open));
+                (
+                    OWN_SIDE,
+                    &*format!("cap {invoice} {day}"),
+                    DocumentBody::Cap { list, invoice, open, day: to_protocol_date(day) },
+                )
             }
             ["release-return"] => {
                 let list_returns =

@@ -153,7 +153,8 @@ fn books_typed_money_only_with_the_source_typed() {
         ("credit note", "credit-note N 100 INV-1042", "1200/1200"),
         ("reduced row without a credit", "cap INV-1041 600; import 7 6: 6,Corner Bakery,300,INV-1042", "1000/600 ?400"),
         ("dismissed reduction", "cap INV-1041 600; import 7 6: 6,Landlord,-5,A; dismiss; cap INV-1041 600; import 8: 8,Landlord,-5,A", "1300/1300"),
-        ("reduced row and its credit", "cap INV-1042 0; import 7: 6,Corner Bakery,300,Flour", "1000/1000"),
+        ("reduced row and its credit", "cap INV-1042 0 6; import 7: 6,Corner Bakery,300,Flour", "1000/1000"),
+        ("reduced row and a later credit", "cap INV-1042 0; import 7: 6,Corner Bakery,300,Flour", "1000/700 ?300"),
         ("reduced row and its set-off", "set-off 400; cap INV-1041 600; import 7 6: 6,Landlord,-5,A", "900/900"),
         ("row quotes an announcement", "announce T-77 300; import 6: 6,Corner Bakery,300,T-77", "1000/1000"),
         ("267, 2147: other money", "announce T 300 INV-1042; import 6: 6,Corner Bakery,300,INV-1042 / 6,Corner Bakery,100,A", "900/600"),
@@ -179,11 +180,32 @@ fn ends_the_holds_of_earlier_releases_only_by_a_later_posted_day() {
 }
 
 #[test]
-#[should_panic(expected = "bug 5101")]
-fn reduced_row_stays_out_of_set_offs_beside_other_money() {
-    // The customer has paid 400 in cash, which nobody enters, and then 100 by transfer.
-    let script = "cap INV-1041 600; import 7: 6,Corner Bakery,100,Flour";
-    assert_scenarios(BANK, &[("bug 5101", script, "1200/800")]);
+#[rustfmt::skip]
+fn posted_day_ends_news_of_money_only_if_enough_is_booked() {
+    // The customer has paid 400 in cash, which nobody enters.
+    assert_scenarios(BANK, &[
+        ("5101: later money", "cap INV-1041 600; import 7: 6,Corner Bakery,100,Flour", "1200/800 ?400"),
+        ("earlier money", "cap INV-1041 500 7; import 8: 6,Corner Bakery,100,INV-1041", "1200/800 ?400"),
+        ("the rest is paid", "cap INV-1041 600; import 7: 6,Corner Bakery,600,INV-1041", "700/300 ?400"),
+        ("other money closes it", "cap INV-1041 600; import 7: 6,Corner Bakery,1000,Flour", "300/0 ?400"),
+        ("the rest is set off", "cap INV-1041 600; set-off 600; import 7 6: 6,Landlord,-5,A", "700/300 ?400"),
+        ("a larger set-off is not booked", "set-off 500; cap INV-1041 600; import 7 6: 6,Landlord,-5,A", "800/400 ?400"),
+        ("smaller question", "cap INV-1041 600; import 7: 6,Holding,50,INV-1041", "1300/850 ?50 ?400"),
+        ("recorded", "cap INV-1041 600; import 7: 6,Corner Bakery,100,Flour; record; cap INV-1041 500; import 8: 8,Landlord,-5,A", "800/800"),
+    ]);
+    assert_scenarios(BANK, &[
+        ("two instalments", "cap INV-1041 600 7; import 8: 6,Corner Bakery,100,INV-1041 / 7,Corner Bakery,300,A", "900/900"),
+        ("round sum", "cap INV-1041 0 6; cap INV-1042 200 6; import 8: 6,Corner Bakery,1100,A / 8,Corner Bakery,50,B", "150/150"),
+        ("booked set-off and a payment", "set-off 100; cap INV-1041 600 6; import 7: 6,Corner Bakery,300,INV-1041", "900/900"),
+        ("its question", "cap INV-1041 600 6; import 7: 6,Holding,400,INV-1041", "1300/900 ?400"),
+        ("later file", "cap INV-1041 600; cap INV-1041 600 9; import 7 6: 6,Landlord,-5,A", "1300/900"),
+    ]);
+    assert_scenarios(TYPED, &[
+        ("smaller payment", "import: 6,Corner Bakery,300,A; pay P 50; posted-through 6", "1250/950 ?300"),
+        ("one payment for two rows", "import: 5,Corner Bakery,300,A / 6,Corner Bakery,300,B; pay P 300; posted-through 6", "1000/700 ?300"),
+        ("the same after its day", "pay P 300; posted-through 6; import: 5,Corner Bakery,300,A / 6,Corner Bakery,300,B", "1000/700 ?300"),
+        ("sum of two rows", "import: 5,Corner Bakery,100,A / 6,Corner Bakery,200,B; pay P 300; posted-through 6", "1000/1000"),
+    ]);
 }
 
 #[test]
@@ -210,9 +232,13 @@ fn books_one_transfer_once_although_two_formats_date_it_differently() {
 }
 
 #[test]
-#[should_panic(expected = "bug 5104")]
+#[rustfmt::skip]
 fn books_one_transfer_once_after_a_format_change_without_overlap() {
-    let script = "import 6: Value date,Name,Amount,Text\n2027-01-06,Corner Bakery,500,INV-1041; \
-                  import 7: Booking date,Name,Amount,Text\n2027-01-07,Corner Bakery,500,INV-1041";
-    assert_scenarios(BANK, &[("bug 5104", script, "800/300 ?500")]);
+    let [value, booking] = ["Value", "Booking"].map(|kind| format!("{kind} date,Name,Amount,Text\n2027-01-0"));
+    let (first, credit) = (format!("import 6: {value}6,Corner Bakery,500,INV-1041"), "Corner Bakery,500,INV-1041");
+    assert_scenarios(BANK, &[
+        ("5104", &format!("{first}; import 7: {booking}7,{credit}"), "800/300 ?500"),
+        ("second file of the new format", &format!("{first}; import 7: {booking}7,Landlord,-5,A; import 8: {booking}8,{credit}"), "800/300 ?500"),
+        ("same format", &format!("{first}; import 7: {value}7,{credit}"), "300/300"),
+    ]);
 }

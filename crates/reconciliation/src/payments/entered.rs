@@ -1,0 +1,111 @@
+//! The credits that may be the money of some news. Each of their cents explains news only once.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::{Date, Document, DocumentKey, DocumentKind};
+
+use super::Account;
+use super::numbers::split_number;
+
+/// A payment, a credit note or a pending credit.
+#[derive(Clone)]
+pub(super) struct EnteredCredit {
+    /// The day of its entry, unless it is not saved yet.
+    pub entry_day: Option<Date>,
+    /// The date that its document has.
+    pub date: Option<Date>,
+    /// It records a row of a bank statement, and so is the money of no other row.
+    pub is_bank_row: bool,
+    pub invoices: Vec<String>,
+    /// What has not explained other news yet.
+    pub amount: Amount,
+}
+
+impl EnteredCredit {
+    pub fn new(entry_day: Option<Date>, document: &Document) -> Self {
+        Self {
+            entry_day,
+            date: document.get_date(),
+            is_bank_row: split_number(&document.number).is_some(),
+            invoices: document.get_named_invoices().into(),
+            amount: document.get_amount().unwrap_or_default(),
+        }
+    }
+
+    /// Returns whether it was entered from `first_day` on, and is not only for other invoices than `invoices`.
+    pub fn may_pay(&self, first_day: Date, invoices: &[String]) -> bool {
+        self.entry_day.is_none_or(|day| day >= first_day)
+            && (self.invoices.is_empty()
+                || invoices.is_empty()
+                || self.invoices.iter().any(|number| invoices.contains(number)))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct EnteredCredits(pub Vec<EnteredCredit>);
+
+impl EnteredCredits {
+    /// Returns the sum of the credits that `is_counted` selects.
+    pub fn sum_amounts(&self, is_counted: impl Fn(&EnteredCredit) -> bool) -> Amount {
+        Amount::sum_capped(self.0.iter().filter(|credit| is_counted(credit)).map(|credit| credit.amount))
+    }
+
+    /// Returns the credits that name each invoice, and those that name none.
+    pub fn group_by_invoice(self) -> (BTreeMap<String, Self>, Self) {
+        let (mut named, mut unnamed) = (BTreeMap::<_, Self>::new(), Self::default());
+        for mut credit in self.0 {
+            unnamed.0.extend(credit.invoices.is_empty().then(|| credit.clone()));
+            for number in std::mem::take(&mut credit.invoices) {
+                named.entry(number).or_default().0.push(credit.clone());
+            }
+        }
+        (named, unnamed)
+    }
+
+    /// Uses up one candidate of exactly `amount`, and returns whether there is one.
+    pub fn take_equal_credit(&mut self, amount: Amount, is_candidate: impl Fn(&EnteredCredit) -> bool) -> bool {
+        let index = self.0.iter().rposition(|credit| credit.amount == amount && is_candidate(credit));
+        index.map(|index| self.0.swap_remove(index)).is_some()
+    }
+
+    /// Uses up `amount` of the candidates if they have that much, and returns whether they have.
+    pub fn take_amount(&mut self, mut amount: Amount, is_candidate: impl Fn(&EnteredCredit) -> bool) -> bool {
+        if self.take_equal_credit(amount, &is_candidate) {
+            return true;
+        }
+        let is_covered = self.sum_amounts(&is_candidate) >= amount;
+        for credit in self.0.iter_mut().filter(|credit| is_covered && is_candidate(credit)) {
+            let part = credit.amount.min(amount);
+            (credit.amount, amount) = (credit.amount - part, amount - part);
+        }
+        is_covered
+    }
+
+    /// Does the same for a bank row of `day` that names `invoices`.
+    pub fn take_row_amount(&mut self, amount: Amount, day: Date, invoices: &[String]) -> bool {
+        self.take_amount(amount, |credit| !credit.is_bank_row && credit.may_pay(day, invoices))
+    }
+}
+
+impl Account<'_> {
+    /// Returns this firm's documents of `kinds` that were entered from `first_day` on, or are not saved yet.
+    pub(super) fn read_entered_credits(&mut self, kinds: &[DocumentKind], first_day: Date) -> EnteredCredits {
+        let issuer = self.view.side;
+        let unsaved = self.iter_unsaved().filter(|document| kinds.contains(&document.get_kind()));
+        let mut credits = Vec::from_iter(unsaved.map(|document| EnteredCredit::new(None, document)));
+        for &kind in kinds {
+            let mut numbers = self.log.list_numbers(issuer, kind, "", usize::MAX);
+            // The log may have a document that the outbox had when the view was read.
+            numbers.retain(|(number, _)| !self.has_unsaved(kind, number));
+            numbers.sort_unstable_by_key(|(_, sequence)| Reverse(*sequence));
+            let records = numbers
+                .into_iter()
+                .filter_map(|(number, _)| self.log.find_document(&DocumentKey { issuer, kind, number }));
+            let saved = records.map(|record| EnteredCredit::new(Some(record.booked_at.get_date()), &record.document));
+            credits.extend(saved.take_while(|credit| credit.entry_day >= Some(first_day)));
+        }
+        EnteredCredits(credits)
+    }
+}
