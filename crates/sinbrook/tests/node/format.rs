@@ -7,18 +7,22 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use sinbrook_protocol::storage::{Write, WriteBatch};
 use sinbrook_protocol::{LinkId, Signer, Time, TrustlineId};
 use sinbrook_store::config::load_identity;
 use sinbrook_store::database::{Store, check_conversion};
+use sinbrook_store::local_settings::LocalSettings;
 use tempfile::TempDir;
 
+use crate::books::get_stdout;
+use crate::recovery::take_ledger;
 use crate::support::{TestNode, build_command, wait_for_agreement, wait_until};
 
 /// Stands for format 5 as release 0.4.0 itself has written it.
 const RELEASED_FORMAT_5: u8 = u8::MAX;
-const FORMAT_VERSIONS: [u8; 6] = [1, 2, 3, 4, 5, RELEASED_FORMAT_5];
+const FORMAT_VERSIONS: [u8; 7] = [1, 2, 3, 4, 5, RELEASED_FORMAT_5, 6];
 
 fn get_fixture_path(file_name: &str) -> String {
     format!("{}/tests/fixtures/{file_name}", env!("CARGO_MANIFEST_DIR"))
@@ -46,6 +50,9 @@ pub fn load_node(archive: &TempDir, name: &str) -> TestNode {
     (node.config.advertised_address, node.config.clearing) = (None, false);
     node.config.save(&node.data_directory).unwrap();
     node.public_key = load_identity(&node.data_directory).unwrap().get_public_key();
+    if let Ok(phrase) = fs::read_to_string(archive.path().join(format!("{name}.phrase"))) {
+        node.phrase = phrase;
+    }
     node
 }
 
@@ -297,6 +304,104 @@ fn keeps_the_remainders_and_holds_that_earlier_imports_have_left() {
         }
         (cases[0] == winery).then(|| verify_statement(&archive.path().join("winery.json")));
     }
+}
+
+/// The fields of each list that do not change with the date.
+const STORED_FIELDS: [(&str, &[&str]); 5] = [
+    ("trustlines", &["id", "account_code", "balance", "set_off", "block", "write_off", "peer_signing_key"]),
+    ("invoices", &["number", "amount", "remainder", "held_amount", "status", "issue_date", "due_date", "booked_at"]),
+    ("holds", &["number", "amount", "invoices"]),
+    ("transfers", &["id", "amount"]),
+    ("exports", &["number", "to", "exported_at"]),
+];
+
+#[test]
+fn keeps_each_source_of_format_6_in_a_directory_an_encrypted_backup_and_a_recovery_record() {
+    for names in [["winery", "bar"], ["orchard", "grocer"], ["nursery", "florist"], ["brewery", "inn"]] {
+        ["directory", "backup", "record"].into_iter().for_each(|origin| check_source(names, origin));
+    }
+}
+
+/// Starts the first of `names` from `origin`, and compares its lists with those of the archive. The thief does not run,
+/// so its log can only come from that origin.
+fn check_source(names @ [name, peer_name]: [&str; 2], origin: &str) {
+    let archive = extract_archive(6);
+    let get_path = |suffix: &str| archive.path().join(format!("{name}{suffix}"));
+    let read_json = |list: &str| -> Value {
+        serde_json::from_slice(&fs::read(get_path(&format!("-{list}.json"))).unwrap()).unwrap()
+    };
+    let mut nodes = names.map(|name| load_node(&archive, name));
+    if origin != "directory" {
+        start_nodes(&mut nodes[1..]);
+        let [node, peer] = &mut nodes;
+        fs::remove_dir_all(&node.data_directory).unwrap();
+        let (backup_path, address) = (get_path(".backup"), peer.config.listen_address.unwrap().to_string());
+        let arguments = match origin {
+            "backup" => &["restore", backup_path.to_str().unwrap()][..],
+            _ => &["recover", "--partner", &address],
+        };
+        get_stdout(node.build_command(arguments));
+        node.config.save(&node.data_directory).unwrap();
+        peer.stop(Signal::TERM);
+    }
+    start_nodes(&mut nodes);
+    let [node, peer] = &nodes;
+    wait_for_agreement(node, peer, TrustlineId::from_keys(node.public_key, peer.public_key));
+    for (list, fields) in STORED_FIELDS {
+        let expected = select_fields(&read_json(list), fields);
+        assert_eq!(list_fields(node, &[list], fields), expected, "{list} of {name} from its {origin}");
+    }
+    let select_amounts = |page: Value| {
+        let receivables = json!({"items": [page["items"][0]["receivables"]]});
+        select_fields(
+            &receivables,
+            &["source", "posted_through", "creditor_statement", "debtor_statement", "pending_credit"],
+        )
+    };
+    assert_eq!(
+        select_amounts(node.run_json(&["trustlines"])),
+        select_amounts(read_json("trustlines")),
+        "{name} {origin}"
+    );
+    assert_eq!(node.run_json(&["source"])["from"], read_json("source")["from"], "{name} {origin}");
+    if (name, origin) == ("nursery", "directory") {
+        let expires_at = read_json("invitations")["items"][0]["expires_at"].as_str().unwrap().parse().unwrap();
+        let invitations = list_fields(node, &["invitations"], &["account_code", "granted_limit"]);
+        assert!(invitations == json!([["C-2", "500.00"]]) || jiff::Timestamp::now() > expires_at, "{invitations}");
+        assert_eq!(node.run_json(&["default-set-off"])["default_set_off"]["delay_hours"], 48);
+    }
+    verify_statement(&get_path(".json"));
+    verify_log(node, peer_name);
+}
+
+#[test]
+fn keeps_the_provisional_amounts_of_format_6_until_they_are_final() {
+    let archive = extract_archive(6);
+    let mut nodes = ["mill", "farm"].map(|name| load_node(&archive, name));
+    let arguments = ["trustlines", "--search", "farm"];
+    start_nodes(&mut nodes[..1]);
+    assert_eq!(list_fields(&nodes[0], &arguments, &["balance", "provisional"]), json!([["-40.00", "-60.00"]]));
+    nodes[0].stop(Signal::TERM);
+    start_nodes(&mut nodes);
+    let [mill, farm] = &nodes;
+    mill.run_json(&["finalize", "farm"]);
+    wait_for_agreement(mill, farm, TrustlineId::from_keys(mill.public_key, farm.public_key));
+    let invoices =
+        list_fields(mill, &["invoices", "--direction", "payable", "--search", "farm"], &["number", "remainder"]);
+    assert_eq!(invoices, json!([["second", "35.00"], ["first", "5.00"]]));
+}
+
+#[test]
+fn side_files_of_format_6_outlast_the_loss_of_its_ledger() {
+    let archive = extract_archive(6);
+    let mut brewery = load_node(&archive, "brewery");
+    take_ledger(&brewery);
+    let reader = Store::open(&brewery.data_directory).unwrap().open_reader().unwrap();
+    assert_eq!(reader.read_settings("ended_documents").unwrap().len(), 1);
+    let peer_keys = LocalSettings::read(&reader).unwrap().peer_keys;
+    assert!(peer_keys.values().any(|keys| keys.block.is_some()) && peer_keys.len() == 2);
+    brewery.start();
+    wait_until("the node has its holders", || brewery.run_json(&["recovery"])["holders"][0].is_object());
 }
 
 #[test]
