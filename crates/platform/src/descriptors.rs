@@ -4,12 +4,15 @@
 //! a number is closed at once, and nothing has to be counted.
 
 use std::io;
-use std::os::fd::AsRawFd;
+#[cfg(unix)]
+pub use std::os::fd::AsRawFd as RawSocket;
+#[cfg(windows)]
+pub use std::os::windows::io::AsRawSocket as RawSocket;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use rustix::io::Errno;
-use rustix::process::{Resource, getrlimit};
+#[cfg(unix)]
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// The lowest limit with which a node starts. It leaves about 40 descriptors for peers.
 pub const MIN_FILE_LIMIT: u64 = 128;
@@ -17,6 +20,12 @@ pub const MIN_FILE_LIMIT: u64 = 128;
 const FILES_PER_TASK: u64 = 8;
 /// The log reports the limit at most this often, and the limit counts as reached for as long after a refusal.
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
+
+/// The code of the error that the process has no free descriptor.
+const PROCESS_LIMIT_CODE: i32 =
+    cfg_select! { unix => libc::EMFILE, windows => windows_sys::Win32::Networking::WinSock::WSAEMFILE, };
+/// The same for the whole system.
+const SYSTEM_LIMIT_CODE: i32 = cfg_select! { unix => libc::ENFILE, windows => PROCESS_LIMIT_CODE, };
 
 /// When the log last reported the limit, and when a socket was last refused. The limit belongs to the process.
 static LAST_REFUSAL: Mutex<Option<(Instant, Instant)>> = Mutex::new(None);
@@ -36,7 +45,22 @@ pub enum SocketKind {
 
 /// Returns the soft limit of open files.
 pub fn get_file_limit() -> u64 {
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+    cfg_select! {
+        unix => { getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) }
+        // The fixed maximum of handles in a process.
+        windows => { 1 << 24 }
+    }
+}
+
+/// Raises the limit of open files to the highest value that needs no privilege. Each connection takes one.
+pub fn raise_open_file_limit() -> io::Result<()> {
+    #[cfg(unix)]
+    {
+        // macOS reports no hard limit, but refuses a soft one above `OPEN_MAX`.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum })?;
+    }
+    Ok(())
 }
 
 /// Returns the number of descriptors that no connection with a peer takes.
@@ -50,7 +74,7 @@ pub fn get_file_task_count() -> usize {
 }
 
 /// Fails with `EMFILE` if the number of `socket` is too high for its `kind`. The caller must then close it.
-pub fn check_descriptor(socket: &impl AsRawFd, kind: SocketKind) -> io::Result<()> {
+pub fn check_descriptor(socket: &impl RawSocket, kind: SocketKind) -> io::Result<()> {
     let (limit, reserve) = (get_file_limit(), get_reserve());
     let reserved_count = match kind {
         SocketKind::Relayed => reserve + limit / 8,
@@ -58,16 +82,18 @@ pub fn check_descriptor(socket: &impl AsRawFd, kind: SocketKind) -> io::Result<(
         SocketKind::Api => reserve / 2,
         SocketKind::RefusedApi => reserve * 3 / 8,
     };
-    if (socket.as_raw_fd() as u64) < limit.saturating_sub(reserved_count) {
+    // The handles of Windows are multiples of 4.
+    let number = cfg_select! { unix => socket.as_raw_fd() as u64, windows => socket.as_raw_socket() / 4, };
+    if number < limit.saturating_sub(reserved_count) {
         return Ok(());
     }
     report_limit();
-    Err(Errno::MFILE.into())
+    Err(io::Error::from_raw_os_error(PROCESS_LIMIT_CODE))
 }
 
 /// Returns whether `error` says that the process or the system has no free descriptor.
 pub fn is_limit_error(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
+    error.raw_os_error().is_some_and(|code| [PROCESS_LIMIT_CODE, SYSTEM_LIMIT_CODE].contains(&code))
 }
 
 /// Records that a connection was refused for lack of descriptors.

@@ -1,9 +1,16 @@
 //! Files and directories that only their owner can read, and errors that name their path.
+//!
+//! Unix restricts each file by its mode. On Windows a file inherits the access control list of its directory.
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+#[cfg(unix)]
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+
+use tempfile::TempDir;
+
+use crate::disk::replace_file;
 
 /// An error of the operating system on a file or directory.
 #[derive(Debug, thiserror::Error)]
@@ -18,10 +25,12 @@ pub fn attach_path(path: &Path) -> impl Fn(io::Error) -> FileError {
     move |cause| FileError { path: path.into(), cause }
 }
 
-/// Returns options that open a file for writing, and create a missing one with mode 0600.
+/// Returns options that open a file for writing, and create a missing one as a private file.
 pub fn build_private_options() -> OpenOptions {
     let mut options = File::options();
-    options.write(true).create(true).mode(0o600);
+    options.write(true).create(true);
+    #[cfg(unix)]
+    options.mode(0o600);
     options
 }
 
@@ -35,9 +44,24 @@ pub fn create_private_file(path: &Path) -> Result<(), FileError> {
     }
 }
 
-/// Creates a directory and its parents with mode 0700, unless they exist.
+/// Creates a private directory and its parents, unless they exist. Private files need such a directory on Windows.
 pub fn create_private_directory(path: &Path) -> Result<(), FileError> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(attach_path(path))
+    let mut builder = DirBuilder::new();
+    #[cfg(unix)]
+    builder.mode(0o700);
+    builder.recursive(true).create(path).map_err(attach_path(path))?;
+    #[cfg(windows)]
+    crate::windows::restrict_access(path).map_err(attach_path(path))?;
+    Ok(())
+}
+
+/// Creates a private directory in `parent` for the incomplete output of a command.
+pub fn create_partial_directory(parent: &Path) -> Result<TempDir, FileError> {
+    let mut builder = tempfile::Builder::new();
+    #[cfg(unix)]
+    builder.permissions(fs::Permissions::from_mode(0o700));
+    let directory = builder.prefix(PARTIAL_PREFIX).tempdir_in(parent).map_err(attach_path(parent))?;
+    create_private_directory(directory.path()).map(|()| directory)
 }
 
 /// Returns the text of a file.
@@ -49,7 +73,6 @@ pub fn read_text_file(path: &Path) -> Result<String, FileError> {
 ///
 /// The temporary name is fixed, so all writers of one file must share a lock.
 pub struct StagedFile {
-    directory: PathBuf,
     path: PathBuf,
 }
 
@@ -61,7 +84,7 @@ impl StagedFile {
         if path.is_symlink() {
             path = fs::canonicalize(&path).unwrap_or(path);
         }
-        let staged = Self { directory: path.parent().unwrap_or(directory).into(), path };
+        let staged = Self { path };
         let write_text = |mut file: File| file.write_all(text.as_bytes()).and_then(|()| file.sync_all());
         let file = build_private_options().truncate(true).open(staged.get_temporary_path());
         file.and_then(write_text).map_err(attach_path(&staged.path))?;
@@ -70,11 +93,7 @@ impl StagedFile {
 
     /// Replaces the file atomically and durably. After an error it may have either content.
     pub fn commit(self) -> Result<(), FileError> {
-        let replace_file = |directory: File| {
-            fs::rename(self.get_temporary_path(), &self.path)?;
-            directory.sync_all()
-        };
-        File::open(&self.directory).and_then(replace_file).map_err(attach_path(&self.path))
+        replace_file(&self.get_temporary_path(), &self.path).map_err(attach_path(&self.path))
     }
 
     fn get_temporary_path(&self) -> PathBuf {

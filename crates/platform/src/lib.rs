@@ -1,7 +1,15 @@
-//! The calls of the operating system. This crate imports no other crate of the workspace.
+//! The calls of the operating system that the standard library lacks, or that differ between Linux, macOS and Windows.
 
+pub mod clock;
 pub mod descriptors;
+pub mod disk;
 pub mod files;
 #[cfg(unix)]
 pub mod hosting;
+pub mod process;
 pub mod random;
+pub mod scheduling;
+pub mod signals;
+pub mod sockets;
+#[cfg(windows)]
+mod windows;

@@ -1,13 +1,16 @@
 //! How long the engine's thread waits for a core, and the priority that lets documents skip that queue.
+//!
+//! Only Linux has either. Elsewhere the queue is empty, and priorities do not change.
+
+#![cfg_attr(not(target_os = "linux"), expect(unused, reason = "the calls of Linux use the arguments"))]
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+#[cfg(target_os = "linux")]
 use rustix::process::{Pid, getpriority_process, setpriority_process};
-use sinbrook_protocol::discovery::RunQueue;
 
 /// The nice levels by which a boost raises a thread, which multiplies its weight by 28.
 const BOOST_LEVELS: i32 = 15;
@@ -17,7 +20,7 @@ static IS_BOOST_DISABLED: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static PRIORITY: ThreadPriority = ThreadPriority {
-        thread_id: rustix::thread::gettid(),
+        thread_id: cfg_select! { target_os = "linux" => rustix::thread::gettid().as_raw_nonzero().get(), _ => 0, },
         state: Arc::default(),
     };
 }
@@ -28,7 +31,7 @@ thread_local! {
 /// therefore wait after each of its steps until the host is idle. `journal/invoice-latency.md` has the measurements.
 #[derive(Clone)]
 pub struct ThreadPriority {
-    thread_id: Pid,
+    thread_id: i32,
     /// The sum of the changes in force, and the nice value without a boost.
     state: Arc<Mutex<(i32, i32)>>,
 }
@@ -63,16 +66,27 @@ impl ThreadPriority {
         PriorityGuard { thread, change: -1 }
     }
 
+    /// Returns the thread's nice value.
+    pub fn read_nice(&self) -> i32 {
+        cfg_select! { target_os = "linux" => { getpriority_process(Pid::from_raw(self.thread_id)).unwrap_or(0) } _ => { 0 } }
+    }
+
+    /// Sets the thread's nice value, if the process may do that.
+    pub fn set_nice(&self, nice: i32) {
+        #[cfg(target_os = "linux")]
+        setpriority_process(Pid::from_raw(self.thread_id), nice).ok();
+    }
+
     fn apply_change(&self, change: i32) {
         let (count, nice) = &mut *self.state.lock().expect("no holder of the lock panics");
         *count += change;
         match (change, *count) {
             _ if IS_BOOST_DISABLED.load(Ordering::Relaxed) => {}
             (1, 1) => {
-                *nice = getpriority_process(Some(self.thread_id)).unwrap_or(*nice);
-                setpriority_process(Some(self.thread_id), *nice - BOOST_LEVELS).ok();
+                *nice = self.read_nice();
+                self.set_nice(*nice - BOOST_LEVELS);
             }
-            (-1, 0) => _ = setpriority_process(Some(self.thread_id), *nice),
+            (-1, 0) => self.set_nice(*nice),
             _ => {}
         }
     }
@@ -84,6 +98,12 @@ impl Drop for PriorityGuard {
     }
 }
 
+/// Lets the kernel delay the timers of the calling thread by up to `slack`, so that it wakes less often.
+pub fn set_timer_slack(slack: Duration) {
+    #[cfg(target_os = "linux")]
+    rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(slack.as_nanos() as u64)).ok();
+}
+
 /// Reads the kernel's statistics of the run queue, and of the thread that created it. Without them, the queue is empty.
 pub struct SchedulingMonitor {
     thread_statistics: Option<File>,
@@ -92,29 +112,31 @@ pub struct SchedulingMonitor {
     core_count: Option<u64>,
     /// The nanoseconds in the run queue and the number of time slices, at the last reading.
     totals: [u64; 2],
-    /// The last reading.
-    pub run_queue: RunQueue,
+    /// The mean wait of a time slice, at the last reading.
+    pub queue_delay: Duration,
+    /// The waiting threads for each core, at the last reading.
+    pub queue_length: f64,
 }
 
 impl SchedulingMonitor {
     /// Starts to measure the calling thread.
-    pub fn new() -> Self {
+    pub fn start() -> Self {
         let [thread_statistics, load_average] =
             ["/proc/thread-self/schedstat", "/proc/loadavg"].map(|path| File::open(path).ok());
         let cores = std::fs::read_to_string("/sys/devices/system/cpu/present").unwrap_or_default();
         let core_count = cores.trim().rsplit(['-', ',']).next().and_then(|last| Some(last.parse::<u64>().ok()? + 1));
         let totals = read_numbers(&thread_statistics, 1).unwrap_or_default();
-        Self { thread_statistics, load_average, core_count, totals, run_queue: RunQueue::default() }
+        Self { thread_statistics, load_average, core_count, totals, queue_delay: Duration::ZERO, queue_length: 0.0 }
     }
 
     /// Reads the length of the run queue, and the mean wait of the time slices since the last reading.
     pub fn measure_run_queue(&mut self) {
         if let Some(totals) = read_numbers(&self.thread_statistics, 1).filter(|totals| totals[1] > self.totals[1]) {
             let nanoseconds = totals[0].saturating_sub(self.totals[0]) / (totals[1] - self.totals[1]);
-            (self.run_queue.delay, self.totals) = (Duration::from_nanos(nanoseconds), totals);
+            (self.queue_delay, self.totals) = (Duration::from_nanos(nanoseconds), totals);
         }
         if let Some(([runnable_count, _], core_count)) = read_numbers(&self.load_average, 3).zip(self.core_count) {
-            self.run_queue.length = runnable_count.saturating_sub(core_count) as f64 / core_count as f64;
+            self.queue_length = runnable_count.saturating_sub(core_count) as f64 / core_count as f64;
         }
     }
 }
@@ -122,12 +144,12 @@ impl SchedulingMonitor {
 /// Returns the two numbers from field `index` on in a file of `/proc`.
 fn read_numbers(file: &Option<File>, index: usize) -> Option<[u64; 2]> {
     let mut buffer = [0; 64];
-    let length = file.as_ref()?.read_at(&mut buffer, 0).ok()?;
+    let length = cfg_select! { unix => rustix::io::pread(file.as_ref()?, &mut buffer, 0).ok()?, windows => 0, };
     let mut fields = str::from_utf8(&buffer[..length]).ok()?.split([' ', '/', '\n']).skip(index);
     Some([fields.next()?.parse().ok()?, fields.next()?.parse().ok()?])
 }
 
-#[cfg(test)]
+#[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
 
@@ -152,7 +174,7 @@ mod tests {
             [("2206483 4078975 2\n", 1, [4_078_975, 2]), ("0.52 1.58 9.59 17/943 311\n", 3, [17, 943])]
         {
             let file = tempfile::tempfile().unwrap();
-            file.write_all_at(text.as_bytes(), 0).unwrap();
+            crate::disk::write_all_at(&file, text.as_bytes(), 0).unwrap();
             assert_eq!(read_numbers(&Some(file), index), Some(expected));
         }
     }

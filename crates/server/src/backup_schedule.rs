@@ -87,8 +87,7 @@ fn write_due_backup(data_directory: &Path, directory: &Path, first_key: PublicKe
         let mut file = build_private_options().truncate(true).open(&partial_path)?;
         io::copy(&mut backup.as_file(), &mut file)?;
         file.sync_all()?;
-        fs::rename(&partial_path, &path)?;
-        fs::File::open(directory)?.sync_all()
+        sinbrook_platform::disk::replace_file(&partial_path, &path)
     };
     copy_backup().inspect_err(|_| drop(fs::remove_file(&partial_path))).map_err(attach_path(&path))?;
     backups.truncate(backups.len().saturating_sub(KEPT_COUNT - 1));

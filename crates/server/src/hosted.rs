@@ -2,8 +2,11 @@
 //!
 //! The host of one release runs the firms of later ones, so these messages may only gain variants and optional fields.
 
+#![cfg_attr(windows, expect(unused_imports, reason = "Windows hosts no firm"))]
+
 use std::io;
 use std::net::SocketAddr;
+#[cfg(unix)]
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -11,8 +14,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sinbrook_engine::peer::Endpoint;
 use sinbrook_platform::descriptors::{SocketKind, check_descriptor};
+#[cfg(unix)]
 use sinbrook_platform::hosting::Channel;
-use tokio::net::{TcpStream, UnixStream};
+use tokio::net::TcpStream;
+#[cfg(windows)]
+use tokio::net::TcpStream as UnixStream;
+#[cfg(unix)]
+use tokio::net::UnixStream;
 use tokio::sync::mpsc;
 
 /// The environment variable with the JSON of [`Hosting`].
@@ -63,9 +71,26 @@ pub enum FirmMessage {
 pub struct HostChannel {
     /// See [`Hosting::public_url`].
     pub public_url: Arc<str>,
+    #[cfg(unix)]
     channel: Arc<Channel>,
 }
 
+/// Windows has no host, so no such channel opens.
+#[cfg(windows)]
+#[expect(missing_docs, reason = "the functions for Unix have them")]
+impl HostChannel {
+    pub(crate) fn open(_: &Hosting) -> io::Result<Self> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    pub async fn create_firm(&self, _: String, _: String) -> Result<String, String> {
+        Err("only Linux can host firms".into())
+    }
+
+    pub(crate) async fn accept_connections(self, _: Arc<Endpoint>, _: mpsc::Sender<PassedClient>) {}
+}
+
+#[cfg(unix)]
 impl HostChannel {
     pub(crate) fn open(hosting: &Hosting) -> io::Result<Self> {
         Ok(Self { public_url: hosting.public_url.as_str().into(), channel: Channel::open_standard_input()?.into() })

@@ -9,20 +9,17 @@ use std::{io, thread};
 
 use futures_util::FutureExt;
 use futures_util::future::select;
-use rustix::process::{
-    Resource, Rlimit, Signal, getpriority_process, getrlimit, set_parent_process_death_signal, setpriority_process,
-    setrlimit,
-};
-use sinbrook_engine::event_loop::{Engine, EngineError, ThreadPriority};
+use sinbrook_engine::event_loop::{Engine, EngineError};
 use sinbrook_engine::invitation::Invitations;
 use sinbrook_engine::peer::{self, Endpoint, Relay};
 use sinbrook_engine::profile::announce_profile;
 use sinbrook_engine::settings_store::SettingsStore;
 use sinbrook_engine::transport::PeerTable;
 use sinbrook_formats::calendar::read_wall_clock;
-use sinbrook_platform::descriptors::{MIN_FILE_LIMIT, get_file_limit};
+use sinbrook_platform::descriptors::{MIN_FILE_LIMIT, get_file_limit, raise_open_file_limit};
 use sinbrook_platform::files::{read_text_file, remove_temporary_files};
-use sinbrook_platform::hosting::limit_own_process;
+use sinbrook_platform::scheduling::ThreadPriority;
+use sinbrook_platform::signals::{handle_file_size_signal, watch_isolation_signals, watch_stop_signals};
 use sinbrook_protocol::{Node, Signer};
 use sinbrook_service::recovery::build_recovery_options;
 use sinbrook_sqlite::temporary_files::set_temporary_directory;
@@ -31,7 +28,6 @@ use sinbrook_store::database::{Store, StoreError, check_conversion, is_ledger_ow
 use sinbrook_store::local_settings::LocalSettings;
 use sinbrook_store::peer_list::PeerList;
 use tokio::net::TcpListener;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::api::{AppState, serve_api};
@@ -101,10 +97,11 @@ pub struct RunOptions {
 /// Runs the node in `data_directory` until SIGTERM, SIGINT or SIGHUP, or until it cannot write its ledger.
 pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<(), RunError> {
     if options.is_supervised || options.hosting.is_some() {
-        set_parent_process_death_signal(Some(Signal::KILL)).map_err(io::Error::from)?;
+        sinbrook_platform::process::bind_to_parent()?;
     }
+    #[cfg(unix)]
     if let Some(hosting) = &options.hosting {
-        limit_own_process(hosting.max_memory_bytes, hosting.max_file_bytes)?;
+        sinbrook_platform::hosting::limit_own_process(hosting.max_memory_bytes, hosting.max_file_bytes)?;
         ThreadPriority::disable_boosts();
     }
     // The lock precedes every read that counts, and lasts across restarts.
@@ -119,13 +116,13 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<(), RunErr
     if get_file_limit() < MIN_FILE_LIMIT {
         return Err(RunError::FileLimit(get_file_limit()));
     }
-    let nice = getpriority_process(None).map_err(io::Error::from)?;
+    let nice = ThreadPriority::get_current().read_nice();
     loop {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .thread_keep_alive(BLOCKING_THREAD_IDLE_TIMEOUT)
             // A blocking thread would inherit the boost of the HTTP thread.
-            .on_thread_start(move || _ = setpriority_process(None, nice))
+            .on_thread_start(move || ThreadPriority::get_current().set_nice(nice))
             .build()?;
         let must_restart = runtime.block_on(serve_node(data_directory, directory_lock.try_clone()?, &options));
         runtime.shutdown_background();
@@ -136,17 +133,10 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<(), RunErr
     }
 }
 
-/// Raises the limit of open files to the highest value that needs no privilege. Each connection takes one.
-pub fn raise_open_file_limit() -> io::Result<()> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
-}
-
 /// Runs the node until it stops, and returns whether it must start again.
 async fn serve_node(data_directory: &Path, directory_lock: File, options: &RunOptions) -> Result<bool, RunError> {
     let (stop_signal, exit_signal) = (watch_stop_signals()?, watch_stop_signals()?);
-    // With a handler, a write beyond the file size limit fails with an error instead of killing the process.
-    drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
+    handle_file_size_signal()?;
     let (config, identity) = (Config::load(data_directory)?, load_identity(data_directory)?);
     if is_ledger_owner(data_directory, identity.get_public_key())? == Some(false) {
         return Err(RunError::OtherOwner);
@@ -213,7 +203,8 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: &RunOp
     tokio::spawn(endpoint.clone().dial_own_addresses());
     tokio::spawn(peer::run_dialer(dial_requests, endpoint.clone()));
     if options.is_supervised {
-        tokio::spawn(watch_isolation_signals(endpoint.clone())?);
+        let endpoint = endpoint.clone();
+        tokio::spawn(watch_isolation_signals(move |is_isolated| endpoint.set_isolated(is_isolated))?);
     }
     if let Some(listener) = peer_listener {
         tokio::spawn(endpoint.clone().accept_peers(listener));
@@ -254,42 +245,6 @@ fn load_settings(store: &mut Store, config: &Config) -> Result<(LocalSettings, P
         local_settings.save(store)?;
     }
     Ok((local_settings, PeerList::read(&reader)?))
-}
-
-/// Returns a future that ends at SIGTERM, SIGINT or SIGHUP.
-pub fn watch_stop_signals() -> io::Result<impl Future<Output = ()>> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    // A handler would undo `nohup`.
-    let mut hangup =
-        if is_signal_ignored(Signal::HUP) { signal(SignalKind::terminate())? } else { signal(SignalKind::hangup())? };
-    Ok(async move {
-        tokio::select! {
-            _ = hangup.recv() => {}
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-    })
-}
-
-/// Returns whether this process ignores `signal`, as it does SIGHUP under `nohup`.
-pub fn is_signal_ignored(signal: Signal) -> bool {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let mask = status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
-    mask.is_none_or(|mask| mask >> (signal.as_raw() - 1) & 1 == 1)
-}
-
-fn watch_isolation_signals(endpoint: Arc<Endpoint>) -> io::Result<impl Future<Output = ()>> {
-    let (mut isolate, mut reconnect) = (signal(SignalKind::user_defined1())?, signal(SignalKind::user_defined2())?);
-    Ok(async move {
-        loop {
-            // Two signals that arrive together leave the node connected.
-            tokio::select! {
-                biased;
-                _ = isolate.recv() => endpoint.set_isolated(true),
-                _ = reconnect.recv() => endpoint.set_isolated(false),
-            }
-        }
-    })
 }
 
 fn bind_port(setting: &'static str, address: SocketAddr) -> Result<TcpListener, RunError> {

@@ -67,7 +67,7 @@ impl ReportDatabase {
         let run_once = || {
             let mut snapshot = self.catch_up(ledger)?;
             Trustline::set_account_codes(&mut snapshot.trustlines, &self.local_settings.get().account_codes);
-            query(&snapshot).inspect_err(|error| self.projection.discard_if_damaged(&snapshot, error))
+            query(&snapshot).inspect_err(|error| self.projection.discard_if_damaged(snapshot, error))
         };
         match run_once() {
             Err(error) if error.needs_rebuild() => run_once(),

@@ -85,3 +85,11 @@ pub fn find_trustline(client: &Client, peer: &str) -> anyhow::Result<TrustlineId
         (None, _) => bail!("{} trustlines have the name {peer:?}; use an account code or an id", named.len()),
     }
 }
+
+/// Runs `future` on this thread, and abandons any computation that it leaves behind.
+pub fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(future);
+    runtime.shutdown_background();
+    result
+}

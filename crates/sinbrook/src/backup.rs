@@ -1,20 +1,19 @@
 //! `sinbrook backup` and `sinbrook restore`.
 
 use std::io::{self, Write};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{self, Child, Stdio};
-use std::task::Poll;
+use std::process::Child;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use serde_json::json;
+use sinbrook_platform::process::spawn_cleanup_process;
+use sinbrook_platform::signals::watch_unignored_stop_signals;
 use sinbrook_store::DirectoryError;
 use sinbrook_store::backup::{Encryption, PendingBackup};
 use sinbrook_store::restore::{Restoration, restore_backup};
-use tokio::signal::unix::{SignalKind, signal};
 
-use crate::testnet::block_on;
+use crate::action::block_on;
 
 /// What the owner of a restored data directory must do.
 pub const CONFIRMATION_NOTE: &str = "The node takes its later settings from the partners that hold its recovery record, \
@@ -87,29 +86,6 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
     Ok(writeln!(io::stdout(), "{}", if arguments.json { format!("{result:#}") } else { text })?)
 }
 
-/// Waits for a stop signal. One that the parent process has set to be ignored, as `nohup` does, stays ignored.
-async fn wait_for_unignored_signal() -> io::Result<()> {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let parse_mask = |line: &str| u128::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok();
-    let ignored_mask = status.lines().find_map(parse_mask).unwrap_or_default();
-    let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()].into_iter();
-    let kinds = kinds.filter(|kind| ignored_mask & (1 << (kind.as_raw_value() - 1)) == 0);
-    let mut listeners = kinds.map(signal).collect::<io::Result<Vec<_>>>()?;
-    std::future::poll_fn(|context| match listeners.iter_mut().any(|listener| listener.poll_recv(context).is_ready()) {
-        true => Poll::Ready(Ok(())),
-        false => Poll::Pending,
-    })
-    .await
-}
-
-/// Starts a process that deletes `directory` once its standard input ends, as it does at any exit of this process.
-fn spawn_cleanup_process(directory: &Path) -> io::Result<Child> {
-    let mut command = process::Command::new("/bin/sh");
-    command.args(["-c", r#"trap '' HUP INT TERM; read -r line; command -p rm -rf -- "$0""#]).arg(directory);
-    // In its own group, it outlives a signal to that of this process.
-    command.env_clear().process_group(0).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()
-}
-
 /// Writes a backup to the new file `path`, and returns whether it is encrypted. The incomplete copy has the private key, so a stop signal deletes it, and
 /// another process does so after SIGKILL.
 fn create_backup(data_directory: &Path, path: &Path, encryption: Encryption) -> anyhow::Result<bool> {
@@ -125,7 +101,7 @@ fn create_backup(data_directory: &Path, path: &Path, encryption: Encryption) -> 
         };
         tokio::select! {
             biased;
-            result = wait_for_unignored_signal() => result?,
+            () = watch_unignored_stop_signals()? => {}
             result = write_backup => return result,
         }
         if let Some(directory) = temporary_directory {

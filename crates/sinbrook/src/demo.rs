@@ -8,7 +8,7 @@ use sinbrook_simulator::generate::{GenerateOptions, Shape, generate_workload};
 use sinbrook_testnet::network::{DEFAULT_BASE_PORT, Network, NetworkOptions, wait_for_signal};
 use sinbrook_testnet::run::{RunOptions, run_workload};
 
-use crate::testnet::block_on;
+use crate::action::block_on;
 
 /// A demo reserves this many TCP ports by binding the UDP port with the first of their numbers.
 const BLOCK_PORT_COUNT: usize = 64;

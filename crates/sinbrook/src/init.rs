@@ -123,6 +123,6 @@ pub fn get_dial_address(listen_address: SocketAddr) -> String {
         return listen_address.to_string();
     }
     let port = listen_address.port();
-    let address = format!("{}:{port}", rustix::system::uname().nodename().to_string_lossy());
+    let address = format!("{}:{port}", sinbrook_platform::process::get_host_name());
     if address.to_socket_addrs().is_ok() { address } else { format!("127.0.0.1:{port}") }
 }

@@ -2,13 +2,14 @@
 
 use std::io::{self, Write};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use sinbrook_platform::process::wait_for_writable_stderr;
 
 /// A writable pipe takes this many bytes without blocking (`PIPE_BUF`).
 const MAX_WRITE_BYTES: usize = 4096;
 /// How long the first line that does not fit waits for the reader. The following ones do not wait.
-const STALL_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
+const STALL_TIMEOUT: Duration = Duration::from_millis(100);
 
 static DROPPED_COUNT: AtomicU64 = AtomicU64::new(0);
 
@@ -17,9 +18,8 @@ pub struct LogWriter;
 
 /// Returns whether a write to standard error would not block.
 pub fn is_log_writable() -> bool {
-    let (stderr, is_stalled) = (io::stderr(), DROPPED_COUNT.load(Ordering::Relaxed) > 0);
-    let timeout = if is_stalled { Timespec::default() } else { STALL_TIMEOUT };
-    poll(&mut [PollFd::new(&stderr, PollFlags::OUT)], Some(&timeout)).is_ok_and(|ready_count| ready_count > 0)
+    let is_stalled = DROPPED_COUNT.load(Ordering::Relaxed) > 0;
+    wait_for_writable_stderr(if is_stalled { Duration::ZERO } else { STALL_TIMEOUT })
 }
 
 impl Write for LogWriter {

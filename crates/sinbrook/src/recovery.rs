@@ -15,8 +15,7 @@ use sinbrook_service::recover::FoundRecord;
 use sinbrook_store::config::IDENTITY_FILE_NAME;
 use sinbrook_store::phrase::RecoveryPhrase;
 
-use crate::action::ActionArguments;
-use crate::testnet::block_on;
+use crate::action::{ActionArguments, block_on};
 
 const PHRASE_VARIABLE: &str = "SINBROOK_RECOVERY_PHRASE";
 const MAX_PHRASE_BYTES: u64 = 4096;

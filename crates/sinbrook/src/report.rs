@@ -336,7 +336,7 @@ impl ExportArguments {
             io::copy(&mut body, &mut file)?;
             file.as_file().sync_all()?;
             file.persist(&output)?;
-            std::fs::File::open(output.parent().unwrap_or(&output))?.sync_all()
+            sinbrook_platform::disk::sync_directory(output.parent().unwrap_or(&output))
         };
         write_file().with_context(|| describe_failure(output))
     }

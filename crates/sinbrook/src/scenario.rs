@@ -6,7 +6,7 @@ use anyhow::ensure;
 use sinbrook_testnet::network::{DEFAULT_BASE_PORT, NetworkOptions};
 use sinbrook_testnet::scenario::{ScenarioOptions, run_scenario};
 
-use crate::testnet::block_on;
+use crate::action::block_on;
 
 /// The arguments of `sinbrook scenario`.
 #[derive(clap::Args)]

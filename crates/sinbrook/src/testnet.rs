@@ -10,6 +10,7 @@ use sinbrook_simulator::workload::Workload;
 use sinbrook_testnet::network::{NetworkOptions, start_network, stop_network};
 use sinbrook_testnet::run::{RunOptions, run_workload};
 
+use crate::action::block_on;
 use crate::suite;
 
 /// The subcommands of `sinbrook testnet`.
@@ -103,12 +104,4 @@ fn run_network(
     }
     ensure!(outcome.is_success, "the run failed a check; see the report");
     Ok(())
-}
-
-/// Runs `future` on this thread, and abandons any computation that it leaves behind.
-pub fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let result = runtime.block_on(future);
-    runtime.shutdown_background();
-    result
 }

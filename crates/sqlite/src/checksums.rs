@@ -7,9 +7,7 @@
 
 use std::ffi::{CStr, OsStr, c_int, c_void};
 use std::fs::File;
-use std::io;
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::Path;
 use std::sync::{Once, OnceLock};
 use std::{ptr, slice};
@@ -20,7 +18,6 @@ use rusqlite::{Connection, OpenFlags};
 use crate::wal_checksums;
 
 const VFS_NAME: &CStr = c"sinbrook-checksums";
-const BASE_VFS_NAME: &CStr = c"unix";
 
 /// SQLite's default page size.
 pub(crate) const PAGE_BYTES: usize = 4096;
@@ -52,9 +49,10 @@ pub fn open_checked_database(path: &Path, flags: OpenFlags) -> rusqlite::Result<
 
 /// Returns whether the file at `path` has a header that reserves no space for checksums.
 pub fn lacks_checksums(path: &Path) -> io::Result<bool> {
-    let mut field = [CHECKSUM_BYTES as u8];
-    File::open(path)?.read_at(&mut field, RESERVED_SIZE_OFFSET as u64)?;
-    Ok(field != [CHECKSUM_BYTES as u8])
+    let mut field = [0];
+    let mut file = File::open(path)?;
+    file.seek(SeekFrom::Start(RESERVED_SIZE_OFFSET as u64))?;
+    Ok(file.read(&mut field)? > 0 && field != [CHECKSUM_BYTES as u8])
 }
 
 /// Returns whether `error` shows that a database file is unreadable, or differs from what was written.
@@ -74,9 +72,9 @@ fn compute_checksum(offset: i64, content: &[u8]) -> [u8; CHECKSUM_BYTES] {
 }
 
 fn register_vfs() {
-    // SAFETY: The base VFS is built in. The copy is never freed, and keeps the `pAppData` that the base's methods read.
+    // SAFETY: The default VFS is the base, and is built in. The copy is never freed, and keeps the `pAppData` that the base's methods read.
     unsafe {
-        let base = *ffi::sqlite3_vfs_find(BASE_VFS_NAME.as_ptr());
+        let base = *ffi::sqlite3_vfs_find(ptr::null());
         let vfs = sqlite3_vfs { pNext: ptr::null_mut(), zName: VFS_NAME.as_ptr(), xOpen: Some(open_file), ..base };
         ffi::sqlite3_vfs_register(Box::leak(Box::new(vfs)), 0);
     }
@@ -90,9 +88,9 @@ unsafe extern "C" fn open_file(
     output_flags: *mut c_int,
 ) -> c_int {
     // SAFETY: SQLite allocates `file` with the base's size. A successful `xOpen` sets `pMethods`, and SQLite
-    // closes such a file also after an error. A WAL has a `name`.
+    // closes such a file also after an error. A WAL has a `name`, which is UTF-8 on Windows.
     unsafe {
-        let base = ffi::sqlite3_vfs_find(BASE_VFS_NAME.as_ptr());
+        let base = ffi::sqlite3_vfs_find(ptr::null());
         let code = (*base).xOpen.map_or(ffi::SQLITE_MISUSE, |open| open(base, name, file, flags, output_flags));
         if code == ffi::SQLITE_OK && flags & ffi::SQLITE_OPEN_MAIN_DB != 0 {
             let base_methods = *BASE_METHODS.get_or_init(|| *(*file).pMethods);
@@ -101,7 +99,7 @@ unsafe extern "C" fn open_file(
                 || sqlite3_io_methods { iVersion: 2, xRead: Some(read_page), xWrite: Some(write_page), ..base_methods };
             (*file).pMethods = CHECKED_METHODS.get_or_init(build_methods);
         } else if code == ffi::SQLITE_OK && flags & ffi::SQLITE_OPEN_WAL != 0 {
-            let path = Path::new(OsStr::from_bytes(CStr::from_ptr(name).to_bytes()));
+            let path = Path::new(OsStr::from_encoded_bytes_unchecked(CStr::from_ptr(name).to_bytes()));
             return wal_checksums::wrap_file(file, path).map_or(ffi::SQLITE_IOERR_FSTAT, |()| code);
         }
         code

@@ -4,14 +4,13 @@
 
 use std::ffi::CString;
 use std::io;
-use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use rusqlite::ffi;
 
 /// Makes all connections of this process create their temporary files in `directory`. SQLite unlinks each at once.
 pub fn set_temporary_directory(directory: &Path) -> io::Result<()> {
-    let path = CString::new(directory.as_os_str().as_bytes())?;
+    let path = CString::new(directory.as_os_str().as_encoded_bytes())?;
     // SAFETY: The format takes one C string. `PRAGMA temp_store_directory` frees the variable with `sqlite3_free`, so it
     // must be SQLite's memory. SQLite accesses it under this mutex, which its source also calls `STATIC_TEMPDIR`.
     // The previous value is not freed.

@@ -9,12 +9,12 @@
 use std::collections::BTreeMap;
 use std::ffi::{c_int, c_void};
 use std::io::Read;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::{fs, io, slice};
 
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods};
+use sinbrook_platform::disk::{FileId, read_file_id};
 
 use crate::checksums::PAGE_BYTES;
 
@@ -32,8 +32,8 @@ static OPEN_FILES: Mutex<BTreeMap<usize, Arc<Wal>>> = Mutex::new(BTreeMap::new()
 
 /// What all connections to one WAL share.
 struct Wal {
-    /// The device and the inode. A WAL that was deleted may still be open beside its successor.
-    file_id: [u64; 2],
+    /// A WAL that was deleted may still be open beside its successor.
+    file_id: FileId,
     /// The checksum of each frame's page, by the frame's index. It is `None` once damage was found, so that every later
     /// access fails: SQLite ignores the errors of an automatic checkpoint.
     checksums: Mutex<Option<Vec<Option<u32>>>>,
@@ -95,7 +95,7 @@ fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 ///
 /// `file` must be the WAL at `path`, which the base VFS has just opened.
 pub(crate) unsafe fn wrap_file(file: *mut sqlite3_file, path: &Path) -> io::Result<()> {
-    let file_id = fs::metadata(path).map(|metadata| [metadata.dev(), metadata.ino()])?;
+    let file_id = read_file_id(path)?;
     let mut open_files = lock_mutex(&OPEN_FILES);
     let wal = match open_files.values().find(|wal| wal.file_id == file_id) {
         Some(wal) => wal.clone(),
@@ -156,8 +156,6 @@ unsafe extern "C" fn write_bytes(file: *mut sqlite3_file, buffer: *const c_void,
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::FileExt;
-
     use rusqlite::{Connection, OpenFlags};
 
     use super::*;
@@ -192,7 +190,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let connection = open_database(directory.path());
         let file = fs::File::options().write(true).open(directory.path().join("test-wal")).unwrap();
-        file.write_all_at(b"X", file.metadata().unwrap().len() - 100).unwrap();
+        sinbrook_platform::disk::write_all_at(&file, b"X", file.metadata().unwrap().len() - 100).unwrap();
         for sql in ["PRAGMA wal_checkpoint", "PRAGMA user_version = 1"] {
             assert!(is_damage(&connection.execute_batch(sql).unwrap_err()), "{sql}");
         }

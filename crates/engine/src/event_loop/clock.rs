@@ -1,6 +1,6 @@
 //! The protocol clock.
 
-use rustix::time::{ClockId, clock_gettime};
+use sinbrook_platform::clock::{read_unix_time, read_uptime};
 use sinbrook_protocol::Time;
 
 /// The wall clock at process start plus monotonic time. It includes time in which the host was suspended.
@@ -13,23 +13,18 @@ pub struct Clock {
 impl Clock {
     /// Starts at the current wall clock.
     pub fn start() -> Self {
-        Self { boot_time: Time(read_microseconds(ClockId::Realtime) - read_microseconds(ClockId::Boottime)) }
+        Self { boot_time: Time(read_unix_time().as_micros() as i64 - read_uptime().as_micros() as i64) }
     }
 
     /// Returns the protocol clock.
     pub fn read_time(self) -> Time {
-        self.boot_time.shift(read_microseconds(ClockId::Boottime))
+        self.boot_time.shift(read_uptime().as_micros() as i64)
     }
 
     /// Returns the wall clock minus the protocol clock, in microseconds.
     pub fn read_wall_clock_offset(self) -> i64 {
         // In this order, a pause between the two readings cannot move a booking time into the future.
-        let wall_clock = read_microseconds(ClockId::Realtime);
+        let wall_clock = read_unix_time().as_micros() as i64;
         wall_clock - self.read_time().0
     }
-}
-
-fn read_microseconds(clock: ClockId) -> i64 {
-    let time = clock_gettime(clock);
-    time.tv_sec * 1_000_000 + time.tv_nsec / 1_000
 }

@@ -14,7 +14,6 @@ mod links;
 mod peers;
 mod relaying;
 mod requests;
-mod scheduling;
 mod signer;
 mod storage;
 mod timing;
@@ -22,7 +21,6 @@ mod workers;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::num::NonZeroU64;
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -34,10 +32,10 @@ use heartbeats::HeartbeatRound;
 use links::Links;
 use mio::{Events, Poll, Token, Waker};
 use requests::Requests;
-pub use scheduling::ThreadPriority;
-use scheduling::{PriorityGuard, SchedulingMonitor};
 use signer::ParallelSigner;
 use sinbrook_platform::random::generate_random_bytes;
+use sinbrook_platform::scheduling::{PriorityGuard, SchedulingMonitor, ThreadPriority, set_timer_slack};
+use sinbrook_protocol::discovery::RunQueue;
 use sinbrook_protocol::node::{DisconnectReason, NodeOptions, Output};
 use sinbrook_protocol::recovery::RecoveryOptions;
 use sinbrook_protocol::{Identity, LinkId, Node};
@@ -178,9 +176,9 @@ impl Engine {
     /// Runs turns until [`EngineHandle::shut_down`] or a failed commit.
     pub fn run(mut self) -> Result<(), EngineError> {
         let mut events = Events::with_capacity(MAX_EVENTS_PER_TURN);
-        rustix::thread::set_current_timer_slack(NonZeroU64::new(TIMER_SLACK.as_nanos() as u64)).ok();
+        set_timer_slack(TIMER_SLACK);
         let mut was_paused = false;
-        let mut scheduling = SchedulingMonitor::new();
+        let mut scheduling = SchedulingMonitor::start();
         self.priority.get_or_init(ThreadPriority::get_current);
         while !self.is_stopping {
             self.store_peer_changes();
@@ -197,9 +195,10 @@ impl Engine {
             if timeout != Some(Duration::ZERO) {
                 scheduling.measure_run_queue();
             }
-            self.scheduling_delay = scheduling.run_queue.delay;
+            self.scheduling_delay = scheduling.queue_delay;
             let now = self.clock.read_time();
-            self.node.handle_wakeup(now, now - idle_start, scheduling.run_queue);
+            let run_queue = RunQueue { delay: scheduling.queue_delay, length: scheduling.queue_length };
+            self.node.handle_wakeup(now, now - idle_start, run_queue);
             self.handle_inputs(&events, std::mem::take(&mut was_paused))?;
             if self.is_duplicate {
                 return Err(EngineError::Duplicate);

@@ -7,6 +7,7 @@ use futures_util::FutureExt;
 use rustls::AlertDescription;
 use rustls::pki_types::ServerName;
 use sinbrook_platform::descriptors::is_limit_error;
+use sinbrook_platform::scheduling::ThreadPriority;
 use sinbrook_protocol::PublicKey;
 use sinbrook_protocol::node::KeyStatus;
 use sinbrook_store::address::parse_relayed_address;
@@ -19,7 +20,6 @@ use super::keys::Peer;
 use super::race::{connect_host, race_attempts};
 use super::relay::{CALLBACK_TIMEOUT, ForwardResult};
 use super::{AdmissionRequest, Endpoint, socket, tls};
-use crate::event_loop::ThreadPriority;
 use crate::transport::{DisconnectionCause, ForwardError};
 
 /// Why a dial failed.

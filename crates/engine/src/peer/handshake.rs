@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sinbrook_platform::descriptors::SocketKind;
+use sinbrook_platform::scheduling::ThreadPriority;
 use sinbrook_protocol::ledger::{Side, SignedHead};
 use sinbrook_protocol::node::InstanceId;
 use sinbrook_protocol::{Digest, Identity, LinkId, Node, PublicKey, Signer, Time, TrustlineId, wire};
@@ -21,7 +22,7 @@ use super::connector::DialError;
 use super::invitations::InvitationTasks;
 use super::keys::{Introduction, Peer};
 use super::{Relay, socket, tls};
-use crate::event_loop::{EngineHandle, ThreadPriority};
+use crate::event_loop::EngineHandle;
 use crate::invitation::Invitations;
 use crate::listener::{accept_connections, admit_connections};
 use crate::transport::{

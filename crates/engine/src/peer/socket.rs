@@ -4,8 +4,8 @@ use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
-use rustix::net::sockopt;
 use sinbrook_platform::descriptors::{SocketKind, check_descriptor};
+use sinbrook_platform::sockets::{configure_socket, set_keepalive, set_user_timeout};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 
@@ -20,16 +20,12 @@ const KEEPALIVE_IDLE: Duration = Duration::from_secs(90);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 /// Ends such a session also while it has unacknowledged data. The kernel applies it to a closed receive window too, which
 /// a slow link can have for minutes.
-const USER_TIMEOUT_MS: u32 = 300_000;
+const USER_TIMEOUT: Duration = Duration::from_secs(300);
 
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     check_descriptor(&socket, SocketKind::Peer)?;
-    // On an outbound socket, this lets a node on the same host still listen on the port that the kernel picks.
-    socket.set_reuseaddr(true)?;
-    // BBR, the default of some hosts, arms a high-resolution timer to pace even a few small frames. Reno is always
-    // built in, and accepted sockets inherit it. A refusal only leaves the default.
-    sockopt::set_tcp_congestion(&socket, "reno").ok();
+    configure_socket(&socket)?;
     Ok(socket)
 }
 
@@ -76,8 +72,6 @@ pub async fn is_host_silent(host_and_port: &str) -> bool {
 /// Sets the options of a peer connection.
 pub fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    sockopt::set_tcp_keepidle(stream, KEEPALIVE_IDLE)?;
-    sockopt::set_tcp_keepintvl(stream, KEEPALIVE_INTERVAL)?;
-    sockopt::set_tcp_user_timeout(stream, USER_TIMEOUT_MS)?;
-    Ok(sockopt::set_socket_keepalive(stream, true)?)
+    set_user_timeout(stream, USER_TIMEOUT)?;
+    set_keepalive(stream, KEEPALIVE_IDLE, KEEPALIVE_INTERVAL)
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use mio::net::TcpStream;
 use serde::Serialize;
 use sinbrook_formats::calendar::read_wall_clock;
+use sinbrook_platform::sockets::SHORT_READ_REARMS_SOCKET;
 use sinbrook_protocol::wire::{self, MAX_FRAME_BYTES};
 use sinbrook_protocol::{PublicKey, Time};
 use sinbrook_store::address::parse_relayed_address;
@@ -192,7 +193,7 @@ impl Connection {
             self.decrypt_records()?;
         }
         // A short read has emptied the socket, which saves the read that would return `WouldBlock`.
-        Ok(byte_count == buffer.len() || (byte_count > 0 && self.is_closing))
+        Ok(byte_count == buffer.len() || (byte_count > 0 && (self.is_closing || !SHORT_READ_REARMS_SOCKET)))
     }
 
     fn decrypt_records(&mut self) -> io::Result<()> {

@@ -7,13 +7,14 @@ mod recorder;
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{self, AtomicU64};
 use std::sync::{Mutex, PoisonError};
 use std::{fs, io};
 
 use rusqlite::{Connection, ErrorCode, OpenFlags, params};
+use sinbrook_platform::disk::open_for_sync;
+use sinbrook_platform::files::build_private_options;
 use sinbrook_protocol::ledger::{DocumentKey, Head, Operation, Side, TrustlineState};
 use sinbrook_protocol::{Digest, PublicKey, Time, TrustlineId, wire};
 use sinbrook_sqlite::checksums::{lacks_checksums, open_checked_database};
@@ -89,11 +90,13 @@ impl Projection {
 
     /// Deletes the books if `error`, of a query of `snapshot`, shows that they are damaged, so that the next read
     /// rebuilds them. Books that have replaced those of `snapshot` are kept.
-    pub fn discard_if_damaged(&self, snapshot: &Snapshot, error: &ReportError) {
+    pub fn discard_if_damaged(&self, snapshot: Snapshot, error: &ReportError) {
         if !error.needs_rebuild() {
             return;
         }
         let mut writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner);
+        // Windows deletes no database that is open.
+        drop(snapshot.connection);
         if snapshot.generation == self.generation.load(atomic::Ordering::Relaxed) {
             tracing::warn!("rebuilding the books: {error}");
             *writer = None;
@@ -103,7 +106,7 @@ impl Projection {
 
     /// Makes every earlier `catch_up` survive a power loss. SQLite has synced what is no longer in the WAL.
     pub fn sync_commits(&self) -> io::Result<()> {
-        match fs::File::open(self.get_path("-wal")) {
+        match open_for_sync(&self.get_path("-wal")) {
             // Another reader has discarded the books. The rebuilt feed checks each cursor against its checksum.
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result?.sync_data(),
@@ -182,10 +185,10 @@ impl Projection {
     }
 }
 
-/// Creates empty books with mode 0600, unless they exist. A node keeps existing books up to date from its start instead
+/// Creates empty private books, unless they exist. A node keeps existing books up to date from its start instead
 /// of building them on a read.
 pub fn create_books(data_directory: &Path) -> io::Result<()> {
-    let result = fs::File::options().write(true).create_new(true).mode(0o600).open(get_books_path(data_directory, ""));
+    let result = build_private_options().create_new(true).open(get_books_path(data_directory, ""));
     result.err().filter(|error| error.kind() != io::ErrorKind::AlreadyExists).map_or(Ok(()), Err)
 }
 

@@ -47,7 +47,7 @@ fn read_lists(network: &Network) -> Value {
         let (ledger, snapshot) = network.read_books(0);
         let invoices = list_invoices(&snapshot, &Default::default(), &Default::default(), None, 1_000);
         let result = invoices.and_then(|page| Ok(json!([page, list_changes(&snapshot, &ledger, None, 1_000)?])));
-        result.inspect_err(|error| network.firms[0].projection.discard_if_damaged(&snapshot, error))
+        result.inspect_err(|error| network.firms[0].projection.discard_if_damaged(snapshot, error))
     };
     run_query().or_else(|_| run_query()).unwrap()
 }
@@ -118,13 +118,13 @@ fn feed_cursor_survives_a_restart_and_an_upgrade_from_books_without_checksums() 
 #[test]
 fn second_reader_of_damaged_books_keeps_the_rebuilt_books() {
     let network = create_network(NAMES, "S1");
-    let (projection, snapshots) = (&network.firms[0].projection, [0; 2].map(|firm| network.read_books(firm).1));
-    projection.discard_if_damaged(&snapshots[0], &ReportError::Diverged);
+    let (projection, [first, second]) = (&network.firms[0].projection, [0; 2].map(|firm| network.read_books(firm).1));
+    projection.discard_if_damaged(first, &ReportError::Diverged);
     assert!(!projection.has_file());
     // A reader of the feed may have finished its query before the damage was found.
     projection.sync_commits().unwrap();
     network.read_books(0);
-    projection.discard_if_damaged(&snapshots[1], &ReportError::Diverged);
+    projection.discard_if_damaged(second, &ReportError::Diverged);
     assert!(projection.has_file());
 }
 

@@ -204,7 +204,7 @@ fn the_feed_continues_after_its_cursor_or_refuses_it() {
     let mut network = create_network();
     let first_page = read_feed(&network, &Value::Null).unwrap();
     assert_eq!(first_page["items"].as_array().unwrap().len(), 11);
-    network.firms[0].projection.discard_if_damaged(&network.read_books(0).1, &ReportError::Diverged);
+    network.firms[0].projection.discard_if_damaged(network.read_books(0).1, &ReportError::Diverged);
     let empty_page = read_feed(&network, &first_page).unwrap();
     assert_eq!((&empty_page["items"], &empty_page["next_cursor"]), (&json!([]), &first_page["next_cursor"]));
 
@@ -213,7 +213,7 @@ fn the_feed_continues_after_its_cursor_or_refuses_it() {
     assert_eq!(second_page["items"].as_array().unwrap().len(), 1);
     assert_eq!(second_page["items"][0]["movements"][0]["allocations"][0]["remainder"], "150.00");
     // This rebuild puts the payment before the entries of the second trustline, where the cursor would skip it.
-    network.firms[0].projection.discard_if_damaged(&network.read_books(0).1, &ReportError::Diverged);
+    network.firms[0].projection.discard_if_damaged(network.read_books(0).1, &ReportError::Diverged);
     assert!(matches!(read_feed(&network, &first_page), Err(ReportError::CursorExpired)));
 }
 
@@ -263,7 +263,7 @@ fn books_that_overflow_the_write_buffer_equal_those_built_in_steps() {
     };
     let expected = read_invoices();
     assert_eq!(expected.len(), 5_000);
-    network.firms[0].projection.discard_if_damaged(&network.read_books(0).1, &ReportError::Diverged);
+    network.firms[0].projection.discard_if_damaged(network.read_books(0).1, &ReportError::Diverged);
     assert_eq!(read_invoices(), expected);
 }
 

@@ -6,7 +6,6 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,7 +21,7 @@ use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use sinbrook_engine::listener::{accept_connections, admit_connections};
 use sinbrook_engine::peer::configure_stream;
-use sinbrook_platform::descriptors::{SocketKind, check_descriptor, get_file_limit};
+use sinbrook_platform::descriptors::{RawSocket, SocketKind, check_descriptor, get_file_limit};
 use sinbrook_store::config::Config;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -67,7 +66,7 @@ pub(crate) async fn serve_api(
     let (config, running) = (state.config.clone(), RunningRequests::new());
     let application = TowerToHyperService::new(build_application(state, running.clone()));
     let connections = GracefulShutdown::new();
-    let build_responder = |stream: &dyn AsRawFd, client_address, is_https| {
+    let build_responder = |stream: &dyn RawSocket, client_address, is_https| {
         let (application, config) = (application.clone(), config.clone());
         let refusal = describe_refusal(&stream.as_raw_fd(), connections.count());
         Arc::new(Responder { application, config, client_address, is_https, refusal, admission: Notify::new() })
@@ -100,7 +99,7 @@ pub(crate) async fn serve_api(
 }
 
 /// Returns why `stream` is not served beside `connection_count` others.
-fn describe_refusal(stream: &impl AsRawFd, connection_count: usize) -> Option<String> {
+fn describe_refusal(stream: &impl RawSocket, connection_count: usize) -> Option<String> {
     if connection_count >= MAX_CONNECTIONS {
         return Some(format!("the node has {MAX_CONNECTIONS} open connections, which is the maximum"));
     }
@@ -112,7 +111,7 @@ fn describe_refusal(stream: &impl AsRawFd, connection_count: usize) -> Option<St
 pub fn configure_api_stream(stream: &TcpStream) -> io::Result<()> {
     // Only keepalives end an idle connection whose client has vanished.
     configure_stream(stream)?;
-    Ok(rustix::net::sockopt::set_tcp_user_timeout(stream, UNREAD_RESPONSE_TIMEOUT.as_millis() as u32)?)
+    sinbrook_platform::sockets::set_user_timeout(stream, UNREAD_RESPONSE_TIMEOUT)
 }
 
 /// Serves `stream` until it closes or is admitted. An admitted connection continues in a task of its own.

@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use serde_json::{Value, json};
-use sinbrook_server::process::raise_open_file_limit;
+use sinbrook_platform::descriptors::raise_open_file_limit;
 use ureq::http::Request;
 
 use crate::support::{TestNode, launch_pair, open_trustline, wait_for_agreement};

@@ -10,8 +10,8 @@ use rustix::net::{AddressFamily, SocketType};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use sinbrook_engine::transport::DisconnectionCause;
+use sinbrook_platform::descriptors::raise_open_file_limit;
 use sinbrook_protocol::{Digest, Identity, Signer, TrustlineId};
-use sinbrook_server::process::raise_open_file_limit;
 
 use crate::disk_faults::compile_library;
 use crate::invitations::{check_trustline, create_invitation, launch_without_listener};

@@ -84,7 +84,7 @@ fn hangup_stops_a_node_cleanly_unless_it_is_ignored() {
     let mut node = TestNode::launch("Mill");
     node.send_signal(Signal::HUP);
     // The node inherits the disposition of the test process, which ignores the signal under `nohup`.
-    if sinbrook_server::process::is_signal_ignored(Signal::HUP) {
+    if sinbrook_platform::signals::is_signal_ignored(tokio::signal::unix::SignalKind::hangup()) {
         assert_eq!(node.get_status().trustline_count, 0);
     } else {
         assert!(node.wait_for_exit().success() && node.read_log().contains("the node has stopped"));

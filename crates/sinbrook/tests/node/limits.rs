@@ -6,8 +6,8 @@ use std::net::TcpStream;
 
 use rustix::process::{Resource, Rlimit, prlimit};
 use serde_json::{Value, json};
+use sinbrook_platform::descriptors::raise_open_file_limit;
 use sinbrook_protocol::TrustlineId;
-use sinbrook_server::process::raise_open_file_limit;
 
 use crate::support::{TestNode, get_error, launch_pair, wait_for_agreement, wait_until};
 

@@ -2,15 +2,14 @@
 
 mod encryption;
 
-use std::fs::{File, Permissions};
+use std::fs::File;
 use std::io::{self, Read, Seek, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
 use rusqlite::Connection;
-use rustix::fs::Access;
-use sinbrook_platform::files::{FileError, PARTIAL_PREFIX, attach_path, read_text_file};
+use sinbrook_platform::disk::{is_writable, read_file_id, read_free_bytes, sync_directory};
+use sinbrook_platform::files::{FileError, attach_path, create_partial_directory, read_text_file};
 use sinbrook_protocol::Digest;
 use tempfile::{NamedTempFile, TempDir};
 
@@ -81,9 +80,10 @@ fn complete_backup(
 /// Writes a plain backup to `file`, and returns the phrase of its key.
 fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<RecoveryPhrase, DirectoryError> {
     Config::load(data_directory)?;
-    check_free_space(data_directory, file)?;
+    let file_id = read_file_id(file.path()).map_err(attach_path(file.path()))?;
+    check_free_space(data_directory, file.path().parent().unwrap_or(data_directory))?;
     database::copy_ledger(data_directory, file.path())?;
-    if rustix::fs::access(data_directory, Access::WRITE_OK).is_ok() {
+    if is_writable(data_directory) {
         back_up_transfers(data_directory, file.path())?;
     } else {
         back_up_read_only_transfers(data_directory, file.path())?;
@@ -99,13 +99,13 @@ fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<RecoveryP
     let phrase = RecoveryPhrase::list_phrases(&key_text).into_iter().next();
     add_file(IDENTITY_FILE_NAME, key_text)?;
     add_file(CONFIG_FILE_NAME, read_text_file(&data_directory.join(CONFIG_FILE_NAME))?)?;
+    let is_replaced = read_file_id(file.path()).ok() != Some(file_id);
     let append_checksum = |mut file: &File| {
         // SQLite opens the file by its path, and creates an empty database if it has been deleted.
-        let metadata = file.metadata()?;
-        if metadata.nlink() == 0 {
+        if is_replaced {
             return Err(io::Error::other("the temporary file was deleted during the backup"));
         }
-        let checksum = compute_checksum(file, metadata.len())?;
+        let checksum = compute_checksum(file, file.metadata()?.len())?;
         file.write_all(&checksum)?;
         file.rewind()
     };
@@ -113,20 +113,18 @@ fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<RecoveryP
     Ok(phrase.ok_or_else(|| ConfigError::MissingKey(data_directory.into()))?)
 }
 
-/// Fails if the backup in `file` could fill the disk of `data_directory`, since a node stops when a commit fails.
-fn check_free_space(data_directory: &Path, file: &NamedTempFile) -> Result<(), DirectoryError> {
+/// Fails if a backup in `output_directory` could fill the disk of `data_directory`, since a node stops when a commit fails.
+fn check_free_space(data_directory: &Path, output_directory: &Path) -> Result<(), DirectoryError> {
     let measure_space = || {
-        let device = file.as_file().metadata()?.dev();
+        let device = read_file_id(output_directory)?.device;
         let paths = [data_directory.into(), data_directory.join(LEDGER_FILE_NAME)];
-        if !paths.iter().any(|path: &PathBuf| path.metadata().is_ok_and(|metadata| metadata.dev() == device)) {
+        if !paths.iter().any(|path: &PathBuf| read_file_id(path).is_ok_and(|id| id.device == device)) {
             return Ok(None);
         }
         let names = list_database_files(TRANSFERS_FILE_NAME).into_iter().chain([LEDGER_FILE_NAME.into()]);
         let paths = names.map(|name| data_directory.join(name)).chain([database::get_wal_path(data_directory)]);
         let sizes = paths.filter_map(|path| Some(path.metadata().ok()?.len()));
-        let disk = rustix::fs::fstatvfs(file)?;
-        // Some file systems report no size.
-        let free_bytes = (disk.f_blocks > 0).then(|| disk.f_bavail.saturating_mul(disk.f_frsize));
+        let free_bytes = read_free_bytes(output_directory)?;
         io::Result::Ok(free_bytes.map(|free_bytes| (2 * sizes.sum::<u64>() + RESERVED_BYTES, free_bytes)))
     };
     match measure_space().map_err(attach_path(data_directory))? {
@@ -196,9 +194,7 @@ impl PendingBackup {
     pub fn create(path: &Path) -> Result<Self, FileError> {
         let path = std::path::absolute(path).map_err(attach_path(path))?;
         let output_directory = path.parent().unwrap_or(&path);
-        let mut builder = tempfile::Builder::new();
-        builder.prefix(PARTIAL_PREFIX).permissions(Permissions::from_mode(0o700));
-        let directory = builder.tempdir_in(output_directory).map_err(attach_path(output_directory))?;
+        let directory = create_partial_directory(output_directory)?;
         Ok(Self { file: NamedTempFile::new_in(&directory).map_err(attach_path(output_directory))?, directory, path })
     }
 
@@ -222,7 +218,7 @@ pub(crate) fn persist_file(file: NamedTempFile, directory: &Path, path: &Path) -
     let persist = || {
         file.as_file().sync_all()?;
         file.persist_noclobber(path)?;
-        File::open(directory)?.sync_all()
+        sync_directory(directory)
     };
     persist().map_err(attach_path(path))
 }

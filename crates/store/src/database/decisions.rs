@@ -8,6 +8,7 @@ use std::io::{self, Write as _};
 use std::path::Path;
 
 use rusqlite::Connection;
+use sinbrook_platform::disk::sync_directory;
 use sinbrook_platform::files::{create_private_file, write_private_file};
 use sinbrook_protocol::Time;
 use sinbrook_protocol::recovery::{ENDED_SECTION, PEER_KEY_SECTION, WITHDRAWN};
@@ -80,7 +81,7 @@ pub(super) fn append_copy(connection: &Connection, data_directory: &Path, keys: 
     file.write_all(format_lines(connection, keys)?.as_bytes())?;
     file.sync_data()?;
     if is_new {
-        fs::File::open(data_directory)?.sync_all()?;
+        sync_directory(data_directory)?;
     }
     Ok(())
 }

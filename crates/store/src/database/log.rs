@@ -8,10 +8,10 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
+use sinbrook_platform::disk::{open_for_sync, write_all_at};
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::Operation;
 use sinbrook_protocol::lift::LiftRecord;
@@ -21,7 +21,7 @@ use sinbrook_protocol::{Digest, LinkId, wire};
 use super::StoreError;
 use super::paths::get_log_path;
 use super::schema::decode_bytes;
-use super::wal::{open_if_present, preallocate_file};
+use super::wal::{ignore_missing, preallocate_file};
 
 /// About 70 commits of an ordinary node.
 const CAPACITY_BYTES: usize = 64 << 10;
@@ -58,7 +58,7 @@ impl Log {
         }
         let checksum = compute_checksum(self.salt, self.length, &content);
         let record = [&(content.len() as u32).to_le_bytes(), &checksum[..], &content].concat();
-        self.file.write_all_at(&record, self.length as u64)?;
+        write_all_at(&self.file, &record, self.length as u64)?;
         self.file.sync_data()?;
         self.length += record.len();
         Ok(true)
@@ -167,19 +167,19 @@ fn read_content(input: &mut impl Read, salt: Salt, offset: usize) -> io::Result<
 
 /// Opens the log in `data_directory` for reading. The writer never replaces that file.
 pub(super) fn open_log(data_directory: &Path) -> io::Result<Option<File>> {
-    open_if_present(&get_log_path(data_directory))
+    ignore_missing(File::open(get_log_path(data_directory)))
 }
 
 /// Returns the bytes of the log in `data_directory`, which are none if it is absent.
 pub(super) fn read_log(data_directory: &Path) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    open_if_present(&get_log_path(data_directory))?.map(|mut file| file.read_to_end(&mut bytes)).transpose()?;
+    open_log(data_directory)?.map(|mut file| file.read_to_end(&mut bytes)).transpose()?;
     Ok(bytes)
 }
 
 /// Makes the appends of the writer in `data_directory` durable.
 pub(super) fn sync_log(data_directory: &Path) -> io::Result<()> {
-    open_if_present(&get_log_path(data_directory))?.iter().try_for_each(File::sync_data)
+    ignore_missing(open_for_sync(&get_log_path(data_directory)))?.iter().try_for_each(File::sync_data)
 }
 
 fn compute_checksum(salt: Salt, offset: usize, content: &[u8]) -> [u8; CHECKSUM_BYTES] {

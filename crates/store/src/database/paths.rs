@@ -1,8 +1,10 @@
 //! Where the files of a ledger are, also if `ledger.sqlite` is a symbolic link.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+
+use sinbrook_platform::disk::sync_directory;
 
 use super::{LEDGER_FILE_NAME, StoreError};
 
@@ -42,8 +44,9 @@ pub(super) fn check_link(data_directory: &Path) -> Result<(), StoreError> {
     Ok(())
 }
 
-/// Makes the names of the files beside the database durable.
+/// Makes the names of the files in `data_directory` and beside the database durable.
 pub(super) fn sync_database_directory(data_directory: &Path) -> io::Result<()> {
     let path = get_wal_path(data_directory);
-    path.parent().filter(|&parent| parent != data_directory).map_or(Ok(()), |parent| File::open(parent)?.sync_all())
+    path.parent().filter(|&parent| parent != data_directory).map_or(Ok(()), sync_directory)?;
+    sync_directory(data_directory)
 }

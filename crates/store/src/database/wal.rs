@@ -6,9 +6,9 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use sinbrook_platform::disk::{open_for_sync, write_all_at};
 use sinbrook_platform::files::build_private_options;
 
 use super::paths::get_wal_path;
@@ -24,7 +24,7 @@ pub(super) struct Wal(File);
 impl Wal {
     /// Opens the WAL of the ledger in `data_directory`.
     pub(super) fn open(data_directory: &Path) -> io::Result<Option<Self>> {
-        Ok(open_if_present(&get_wal_path(data_directory))?.map(Self))
+        Ok(ignore_missing(open_for_sync(&get_wal_path(data_directory)))?.map(Self))
     }
 
     /// Opens the WAL and extends it to its usual size. Only the writer may call it, between transactions.
@@ -39,11 +39,11 @@ impl Wal {
     /// After a failed sync, Linux keeps the unwritten pages in its cache as if they were written. Recovery would stop at
     /// them after a power loss, and so lose every later commit.
     pub(super) fn rewrite(data_directory: &Path) -> io::Result<()> {
-        let Some(mut source) = open_if_present(&get_wal_path(data_directory))? else { return Ok(()) };
+        let Some(mut source) = ignore_missing(File::open(get_wal_path(data_directory)))? else { return Ok(()) };
         let target = File::options().write(true).open(get_wal_path(data_directory))?;
         let (mut buffer, mut offset) = (ZEROS, 0);
         while let byte_count @ 1.. = source.read(&mut buffer)? {
-            target.write_all_at(&buffer[..byte_count], offset)?;
+            write_all_at(&target, &buffer[..byte_count], offset)?;
             offset += byte_count as u64;
         }
         target.sync_data()
@@ -55,9 +55,9 @@ impl Wal {
     }
 }
 
-/// Opens an auxiliary file of the ledger for reading. A restored ledger has none until its node starts.
-pub(super) fn open_if_present(path: &Path) -> io::Result<Option<File>> {
-    match File::open(path) {
+/// Takes the `result` of opening an auxiliary file of the ledger. A restored ledger has none until its node starts.
+pub(super) fn ignore_missing(result: io::Result<File>) -> io::Result<Option<File>> {
+    match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }

@@ -18,11 +18,13 @@ use super::transaction::{apply_writes, recover_database, run_transaction};
 use super::wal::Wal;
 use super::{Reader, StoreError, decisions, legacy, locator};
 
-/// With `synchronous = NORMAL`, SQLite syncs around checkpoints, and [`Wal::sync`] adds the sync per commit that `FULL` would make. The automatic
-/// checkpoint only bounds the WAL under very large batches. `journal/storage.md` has the measurements.
+/// With `synchronous = NORMAL`, SQLite syncs around checkpoints, and [`Wal::sync`] adds the sync per commit that `FULL` would make.
+/// Without `fullfsync`, a sync on macOS stops at the disk's cache. The automatic checkpoint
+/// only bounds the WAL under very large batches. `journal/storage.md` has the measurements.
 const SETTINGS: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = NORMAL;
+    PRAGMA fullfsync = ON;
     PRAGMA wal_autocheckpoint = 32768;
     PRAGMA journal_size_limit = 67108864;";
 
@@ -85,7 +87,6 @@ impl Store {
         wal.sync()?;
         let log = Log::create(data_directory, salt)?;
         sync_database_directory(data_directory)?;
-        directory_lock.sync_all()?;
         legacy::delete_files(data_directory)?;
         let data_directory = data_directory.into();
         Ok(Self {
@@ -209,9 +210,8 @@ pub(crate) fn open_private_database(path: &Path) -> Result<Connection, StoreErro
 
 /// Takes the exclusive lock on `data_directory`, which lasts until the returned file is closed.
 pub fn lock_directory(data_directory: &Path) -> Result<File, StoreError> {
-    let directory = File::open(data_directory)?;
-    match directory.try_lock() {
-        Ok(()) => Ok(directory),
+    match sinbrook_platform::disk::lock_directory(data_directory) {
+        Ok(lock) => Ok(lock),
         Err(TryLockError::WouldBlock) => Err(StoreError::InUse(data_directory.into())),
         Err(TryLockError::Error(error)) => Err(error.into()),
     }

@@ -2,12 +2,13 @@
 
 use std::fs::File;
 use std::io::{self, Seek, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
+use sinbrook_platform::disk::read_free_bytes;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio_util::io::ReaderStream;
 
@@ -19,6 +20,7 @@ const MIN_FREE_BYTES: u64 = 64 << 20;
 /// Writes such a file, until the request is dropped or the disk is nearly full.
 pub(super) struct SpoolWriter<'a, T> {
     pub file: File,
+    directory: PathBuf,
     byte_count: usize,
     result_sender: &'a oneshot::Sender<T>,
 }
@@ -26,7 +28,12 @@ pub(super) struct SpoolWriter<'a, T> {
 impl<'a, T> SpoolWriter<'a, T> {
     /// The request holds the receiver of `result_sender`.
     pub fn create(data_directory: &Path, result_sender: &'a oneshot::Sender<T>) -> io::Result<Self> {
-        Ok(Self { file: tempfile::tempfile_in(data_directory)?, byte_count: 0, result_sender })
+        Ok(Self {
+            file: tempfile::tempfile_in(data_directory)?,
+            directory: data_directory.into(),
+            byte_count: 0,
+            result_sender,
+        })
     }
 }
 
@@ -35,8 +42,8 @@ impl<T> Write for SpoolWriter<'_, T> {
         if self.result_sender.is_closed() {
             return Err(io::ErrorKind::BrokenPipe.into());
         }
-        let disk = rustix::fs::fstatvfs(&self.file)?;
-        if self.byte_count >= CHUNK_BYTES && disk.f_bavail.saturating_mul(disk.f_frsize) < MIN_FREE_BYTES {
+        if self.byte_count >= CHUNK_BYTES && read_free_bytes(&self.directory)?.is_some_and(|free| free < MIN_FREE_BYTES)
+        {
             let message = format!("the data directory has under {MIN_FREE_BYTES} free bytes; choose a shorter period");
             return Err(io::Error::new(io::ErrorKind::StorageFull, message));
         }
