@@ -25,7 +25,7 @@ impl Log {
     }
 
     fn append_entry(&mut self, origin: Origin, operation: Operation) {
-        let entry = Entry { booked_at: TODAY.get_start(), origin, rules: EntryRules::Version7, operation };
+        let entry = Entry { booked_at: TODAY.get_start(), origin, rules: EntryRules::LATEST, operation };
         self.0.apply(&entry).expect("the benchmark's entries are valid");
     }
 

@@ -4,8 +4,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Authenticator, Entry, Operation, Origin, Time};
 
-/// How an [`Entry`] changes the open items. The sequencer chooses the latest rules that both ends offer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// How an [`Entry`] changes the open items. The sequencer chooses the latest rules that both ends offer. Later rules
+/// compare as greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum EntryRules {
     /// Up to ledger version 3: a credit also lowers holds that it does not name, and a set-off follows every entry.
     Version3,
@@ -17,11 +18,34 @@ pub enum EntryRules {
     /// Lifts are provisional, and only an explicit entry sets anything off. The first such entry switches the log, which
     /// then accepts no earlier rules.
     Version7,
+    /// The rules of ledger version 8. The first such entry switches the log too.
+    Version8,
+}
+
+/// The earliest [`EntryRules`] that a log still accepts. The first two variants have the bytes of the `bool` that
+/// ledger version 7 has stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum MinRules {
+    Any,
+    Version7,
+    Version8,
+}
+
+impl From<EntryRules> for MinRules {
+    fn from(rules: EntryRules) -> Self {
+        match rules {
+            EntryRules::Version3 | EntryRules::Version4 { .. } => Self::Any,
+            EntryRules::Version7 => Self::Version7,
+            EntryRules::Version8 => Self::Version8,
+        }
+    }
 }
 
 impl EntryRules {
     /// The rules of ledger versions 4 to 6 while no hold waits.
     pub const VERSION_4: Self = Self::Version4 { is_set_off_deferred: false };
+    /// The rules between two nodes of this release.
+    pub const LATEST: Self = Self::Version8;
 }
 
 /// An [`Origin`] with its [`EntryRules`]. The first two variants have the bytes that entries of version 3 have.
@@ -31,6 +55,7 @@ enum EncodedOrigin {
     Follower { nonce: u64, authenticator: Authenticator },
     Version4 { origin: Origin, is_set_off_deferred: bool },
     Version7(Origin),
+    Version8(Origin),
 }
 
 impl Serialize for Entry {
@@ -44,6 +69,7 @@ impl Serialize for Entry {
                 EncodedOrigin::Version4 { origin, is_set_off_deferred }
             }
             (EntryRules::Version7, origin) => EncodedOrigin::Version7(origin),
+            (EntryRules::Version8, origin) => EncodedOrigin::Version8(origin),
         };
         (self.booked_at, origin, &self.operation).serialize(serializer)
     }
@@ -61,6 +87,7 @@ impl<'de> Deserialize<'de> for Entry {
                 (EntryRules::Version4 { is_set_off_deferred }, origin)
             }
             EncodedOrigin::Version7(origin) => (EntryRules::Version7, origin),
+            EncodedOrigin::Version8(origin) => (EntryRules::Version8, origin),
         };
         Ok(Self { booked_at, origin, rules, operation })
     }

@@ -13,6 +13,7 @@ mod statements;
 
 use serde::{Deserialize, Serialize};
 
+use crate::entry_rules::MinRules;
 use crate::items::{Allocator, OpenItems, Total};
 use crate::{
     Amount, Entry, EntryRules, Head, History, Operation, Origin, Party, RULES_VERSION, RowChanges, SetOffTerms, Side,
@@ -49,7 +50,7 @@ pub struct TrustlineState {
     pub(crate) items: OpenItems,
     /// Each debtor's sum of holds, while version 1 rules apply. Under them a hold is an amount that only a release ends.
     version_1_holds: Option<Sides<Amount>>,
-    has_version_7_rules: bool,
+    min_rules: MinRules,
     key_replacements: Vec<KeyReplacement>,
     quota: EntryQuota,
 }
@@ -119,7 +120,7 @@ impl TrustlineState {
             reservations: Vec::new(),
             items: OpenItems::default(),
             version_1_holds: Some(Sides::default()),
-            has_version_7_rules: false,
+            min_rules: MinRules::Any,
             key_replacements: Vec::new(),
             quota: EntryQuota::default(),
         }
@@ -140,9 +141,14 @@ impl TrustlineState {
         self.version_1_holds.is_some()
     }
 
-    /// Returns whether the log has an entry with [`EntryRules::Version7`], and so accepts no earlier rules.
+    /// Returns whether the log has an entry with [`EntryRules::Version7`] or later rules.
     pub fn has_version_7_rules(&self) -> bool {
-        self.has_version_7_rules
+        self.min_rules >= MinRules::Version7
+    }
+
+    /// Returns whether the next entry may have `rules`.
+    pub fn accepts_rules(&self, rules: EntryRules) -> bool {
+        MinRules::from(rules) >= self.min_rules
     }
 
     /// Returns the rows of open items that differ from those of the [`History`].
@@ -176,8 +182,8 @@ impl TrustlineState {
         let quota = self.quota.charge_entry(entry, &self.parties[entry.get_author()])?;
         let old_balance = self.balance;
         let applied = self.apply_operation(entry, history)?;
-        self.has_version_7_rules = entry.rules == EntryRules::Version7;
-        let can_set_off = !self.has_version_7_rules
+        self.min_rules = entry.rules.into();
+        let can_set_off = !self.has_version_7_rules()
             && self.get_set_off_terms().is_enabled
             && (entry.rules == EntryRules::Version3 || !self.needs_reserved_claims());
         self.get_allocator(entry, history).finish_entry(can_set_off);
@@ -203,13 +209,15 @@ impl TrustlineState {
 
     /// Checks that the log, the entry's mark and its operation are of matching versions.
     fn check_rules(&self, entry: &Entry) -> Result<(), Rejection> {
-        let (version, is_version_7) = (entry.operation.get_ledger_version(), entry.rules == EntryRules::Version7);
+        let (version, is_version_7) = (entry.operation.get_ledger_version(), entry.rules >= EntryRules::Version7);
         let problem = if self.needs_upgrade(entry) && self.head.entry_count > 0 {
             "the entry needs an upgrade to version 2"
         } else if entry.rules == EntryRules::Version3 && version > 3 {
             "the entry needs the rules of version 4"
-        } else if !is_version_7 && (version >= 7 || self.has_version_7_rules) {
+        } else if !is_version_7 && (version >= 7 || self.has_version_7_rules()) {
             "the entry needs the rules of version 7"
+        } else if entry.rules < EntryRules::Version8 && (version >= 8 || self.min_rules == MinRules::Version8) {
+            "the entry needs the rules of version 8"
         } else if is_version_7 && matches!(entry.operation, Operation::Mature | Operation::ReserveV1(_)) {
             "version 7 has no such entry"
         } else {
@@ -222,7 +230,7 @@ impl TrustlineState {
     fn needs_upgrade(&self, entry: &Entry) -> bool {
         let is_upgrade = matches!(entry.operation, Operation::Upgrade { .. });
         self.has_version_1_rules()
-            && (entry.operation.needs_version_2() || (entry.rules == EntryRules::Version7 && !is_upgrade))
+            && (entry.operation.needs_version_2() || (entry.rules >= EntryRules::Version7 && !is_upgrade))
     }
 
     fn apply_operation(&mut self, entry: &Entry, history: &mut dyn History) -> Result<Applied, Rejection> {

@@ -17,7 +17,7 @@ pub(super) fn build_finalization(state: &TrustlineState, time: Time) -> Entry {
     // No saved document has the hash of the log that includes it as its number.
     let document = Document { number: state.head.hash.to_string(), body: DocumentBody::Finalize };
     let (booked_at, operation) = (time.max(state.booked_at), Operation::Document(document));
-    Entry { booked_at, origin: Origin::Sequencer, rules: EntryRules::Version7, operation }
+    Entry { booked_at, origin: Origin::Sequencer, rules: EntryRules::LATEST, operation }
 }
 
 impl Trustline {

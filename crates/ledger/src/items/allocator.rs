@@ -176,7 +176,7 @@ impl Allocator<'_> {
     /// statement subtracts nothing else. No invoice then precedes `paid_id`, which the same credit has paid last.
     pub(super) fn load_unheld_item(&mut self, creditor: Side, paid_id: Option<ItemId>) -> Option<Item> {
         let mut first_items = [Queue::Free(creditor), Queue::Waiting(creditor)].map(|queue| self.load_item(queue, 0));
-        if self.rules == EntryRules::Version7 && first_items[0].as_ref().is_some_and(|item| item.id.is_credit()) {
+        if self.rules >= EntryRules::Version7 && first_items[0].as_ref().is_some_and(|item| item.id.is_credit()) {
             let from = paid_id.map_or(Position { rank: i32::MIN + 1, sequence: 0 }, ItemId::get_due_position);
             first_items[0] = self.read_rows(Queue::Free(creditor), from, 1).pop().and_then(|(_, row)| row.into_item());
         }

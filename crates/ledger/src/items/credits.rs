@@ -40,7 +40,7 @@ impl Allocator<'_> {
         for &id in &target.invoices {
             self.pay_invoice(&mut credit, id, |invoice| invoice.remainder);
         }
-        if self.rules == EntryRules::Version7 && target.reason == HoldReason::Payment && !target.invoices.is_empty() {
+        if self.rules >= EntryRules::Version7 && target.reason == HoldReason::Payment && !target.invoices.is_empty() {
             self.finish_named_payment(creditor, &target.invoices, credit.remainder);
         }
         self.pay_unheld_items(&mut credit);

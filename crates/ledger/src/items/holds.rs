@@ -99,7 +99,7 @@ impl Allocator<'_> {
         invoices.sort_unstable_by_key(|id| id.sequence);
         let is_derived = hold.reason == HoldReason::Unreconciled
             || (hold.reason == HoldReason::Receivable
-                && self.rules != EntryRules::Version7
+                && self.rules < EntryRules::Version7
                 && is_derived_number(number));
         let derived = is_derived.then(|| (number.into(), hold.reason));
         self.write_hold(hold, Some(HoldRow { invoices, date: self.booked_at.get_date(), derived }));

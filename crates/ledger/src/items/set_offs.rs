@@ -55,7 +55,7 @@ impl Allocator<'_> {
     /// Applies the final `amount` of lifts of the debt to `creditor`. It pays the clearable invoices, then those
     /// outside their windows, which may have closed since the lifts, and then the immature ones.
     pub fn apply_lift(&mut self, creditor: Side, amount: Amount) {
-        if self.rules == EntryRules::Version7 {
+        if self.rules >= EntryRules::Version7 {
             self.history.record_event(ItemEvent::Finalized { creditor, amount });
         }
         let (mut credit, mut parts) = (self.build_credit(creditor, amount), Parts::default());

@@ -12,6 +12,15 @@ const MAX_PROPOSAL_DELAY: Duration = Duration::from_secs(10);
 /// The rules of ledger version 6 under which an entry sets nothing off.
 const DEFERRING_RULES: EntryRules = EntryRules::Version4 { is_set_off_deferred: true };
 
+/// Returns the rules of new entries on a connection with `ledger_version`.
+pub(super) fn select_rules(ledger_version: u16) -> EntryRules {
+    match ledger_version {
+        ..7 => DEFERRING_RULES,
+        7 => EntryRules::Version7,
+        8.. => EntryRules::Version8,
+    }
+}
+
 impl Replica {
     /// As the sequencer, moves a log of release 0.1.0 to the rules of version 2. The first entry of an empty log does that.
     pub(super) fn upgrade_log(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
@@ -60,8 +69,8 @@ impl Replica {
         Entry { booked_at, origin, rules: self.get_entry_rules(), operation }
     }
 
-    /// Returns the rules of the next entry. The first one of version 7 switches the log.
+    /// Returns the rules of the next entry. From version 7 on, the first one of a version switches the log.
     pub(super) fn get_entry_rules(&self) -> EntryRules {
-        if self.needs_peer_upgrade() { DEFERRING_RULES } else { EntryRules::Version7 }
+        select_rules(self.record.ledger_version)
     }
 }

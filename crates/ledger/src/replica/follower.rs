@@ -6,7 +6,7 @@ use super::history::StoredHistory;
 use super::lost_rejections::LostRejections;
 use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
 use crate::{
-    Authenticator, Effects, Entry, EntryRules, Head, LedgerEffect, LedgerMessage, LiftId, Operation, Origin, Rejection,
+    Authenticator, Effects, Entry, Head, LedgerEffect, LedgerMessage, LiftId, Operation, Origin, Rejection,
     Reservation, Side, Signature, SignedHead, Signer, StoredEntry, Verdict, encoding,
 };
 
@@ -139,7 +139,7 @@ impl Replica {
         self.check_revocation(entry)?;
         // Earlier rules would let a set-off pass this node's holds.
         let is_upgrade = matches!(entry.operation, Operation::Upgrade { .. });
-        if self.is_synced() && !self.needs_peer_upgrade() && entry.rules != EntryRules::Version7 && !is_upgrade {
+        if self.is_synced() && !self.needs_peer_upgrade() && entry.rules < self.get_entry_rules() && !is_upgrade {
             return Err("a new entry has the rules of an earlier ledger version".into());
         }
         // Nothing can check the entries of a lost key. They precede the one that names the current key.

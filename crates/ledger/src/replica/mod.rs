@@ -56,7 +56,7 @@ pub(crate) const MAX_BATCH_ENTRIES: usize = 128;
 const WINDOW_ENTRIES: usize = 1024;
 
 /// The first ledger version with the `SetOff` entry and [`Precedence`].
-const SET_OFF_VERSION: u16 = 7;
+pub const SET_OFF_VERSION: u16 = 7;
 
 /// A peer broke the protocol, or its log differs. The text is for the node's owner.
 #[derive(Debug)]
@@ -265,7 +265,7 @@ impl Replica {
 
     /// Records the highest `version` of the log protocol that both ends offer on the current connection.
     pub fn set_ledger_version(&mut self, version: u16) -> Result<(), Violation> {
-        if version < SET_OFF_VERSION && self.get_latest_state().has_version_7_rules() {
+        if !self.get_latest_state().accepts_rules(append::select_rules(version)) {
             return Err(Violation::OLDER_RELEASE.into());
         }
         self.precedence.has_version = true;

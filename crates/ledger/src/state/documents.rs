@@ -281,7 +281,7 @@ impl DocumentRules<'_> {
         let debtor = creditor.get_opposite();
         // While lifts are provisional, they name no invoice that a dispute could take from them.
         let competes_with_lifts =
-            entry.rules == EntryRules::Version7 && (is_announcement || !self.state.allows_corrections());
+            entry.rules >= EntryRules::Version7 && (is_announcement || !self.state.allows_corrections());
         if competes_with_lifts && self.state.get_lifted_claims(debtor) > Amount::ZERO {
             let (state, history) = (&mut self.state.clone(), &mut Unobserved(self.history));
             state.finalize_debt(debtor, true, entry, history);
@@ -335,7 +335,7 @@ impl DocumentRules<'_> {
                 "amount {amount} exceeds the {} that is owed and not held: the rest is {causes}",
                 plan.amount
             )),
-            _ if self.entry.rules != EntryRules::Version7 && self.needs_reserved_debt(debtor, plan) => {
+            _ if self.entry.rules < EntryRules::Version7 && self.needs_reserved_debt(debtor, plan) => {
                 Rejection::Blocked
             }
             _ => return Ok(()),

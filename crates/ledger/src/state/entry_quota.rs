@@ -70,7 +70,7 @@ impl EntryQuota {
             operation if moves_money(operation) => {
                 return Ok(Self { money_entry_count: self.money_entry_count + 1, ..self });
             }
-            _ if entry.rules != EntryRules::Version7 => return Ok(self),
+            _ if entry.rules < EntryRules::Version7 => return Ok(self),
             Operation::Reserve(_) => (QuotaKind::Reservations, 1),
             Operation::Document(document) if stops_trade(document, author) => return Ok(self),
             Operation::Document(document) if document.body == DocumentBody::Close => (QuotaKind::Settings, 1),

@@ -178,10 +178,12 @@ impl TrustlineState {
         validate_amount(reserve.amount)?;
         let (upstream, booked_at) = (entry.get_author(), entry.booked_at);
         let (capacity, restored_amount) = match (entry.rules, self.compute_capacity(upstream, booked_at)) {
-            (EntryRules::Version7, (capacity, _)) if reserve.direction == Direction::Restore => {
+            (EntryRules::Version7 | EntryRules::Version8, (capacity, _)) if reserve.direction == Direction::Restore => {
                 (capacity.restore, reserve.amount)
             }
-            (EntryRules::Version7, (capacity, uncovered)) => (capacity.cancel, uncovered.min(reserve.amount)),
+            (EntryRules::Version7 | EntryRules::Version8, (capacity, uncovered)) => {
+                (capacity.cancel, uncovered.min(reserve.amount))
+            }
             _ => (self.get_version_6_liftable_amount(upstream.get_opposite()), Amount::ZERO),
         };
         let problem = if !(3..=MAX_HOP_COUNT).contains(&reserve.hop_count) || reserve.position >= reserve.hop_count {
@@ -248,7 +250,7 @@ impl TrustlineState {
         let cancelled_amount = amount - reservation.restored.get_amount();
         self.lifted_amount += cancelled_amount - reservation.restored.get_amount();
         applied.is_provisional =
-            entry.rules == EntryRules::Version7 && (self.allows_corrections() || cancelled_amount == Amount::ZERO);
+            entry.rules >= EntryRules::Version7 && (self.allows_corrections() || cancelled_amount == Amount::ZERO);
         if applied.is_provisional {
             self.provisional[upstream.get_opposite()].add(Provisional::from_commit(cancelled_amount, entry.booked_at));
         } else {

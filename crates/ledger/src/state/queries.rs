@@ -205,6 +205,6 @@ impl TrustlineState {
     /// Returns an entry under which a query applies a rule to a copy of the state.
     fn build_trial_entry(&self) -> Entry {
         let operation = Operation::SetOff { through_sequence: 0 };
-        Entry { booked_at: self.booked_at, origin: Origin::Sequencer, rules: EntryRules::Version7, operation }
+        Entry { booked_at: self.booked_at, origin: Origin::Sequencer, rules: EntryRules::LATEST, operation }
     }
 }

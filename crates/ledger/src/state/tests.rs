@@ -116,7 +116,7 @@ impl Log {
 impl Log {
     /// Returns a log on day 100, with limits of 1,000 and no daily approval limit.
     fn new_version_7() -> Self {
-        let mut log = Self { rules: EntryRules::Version7, ..Self::new() };
+        let mut log = Self { rules: EntryRules::LATEST, ..Self::new() };
         log.set_day(100);
         Side::ALL.into_iter().for_each(|side| log.issue_valid(side, DocumentBody::Limit(build_terms(1000, 100_000))));
         log

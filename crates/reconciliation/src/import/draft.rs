@@ -255,7 +255,7 @@ impl<'a> AccountDraft<'a> {
 
     /// Applies `document` without planning it.
     pub fn apply_document(&mut self, document: Document) -> Result<(), Rejection> {
-        self.apply_operation(self.account.side, EntryRules::Version7, Operation::Document(document))
+        self.apply_operation(self.account.side, EntryRules::LATEST, Operation::Document(document))
     }
 
     fn apply_operation(&mut self, author: Side, rules: EntryRules, operation: Operation) -> Result<(), Rejection> {

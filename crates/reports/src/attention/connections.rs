@@ -6,7 +6,7 @@ use std::time::Duration;
 use jiff::SignedDuration;
 use sinbrook_formats::calendar::to_timestamp;
 use sinbrook_protocol::Time;
-use sinbrook_protocol::ledger::LEDGER_VERSIONS;
+use sinbrook_protocol::ledger::SET_OFF_VERSION;
 
 use super::{AttentionItem, AttentionKind, Collector, DUPLICATE_MAX_AGE};
 use crate::{LinkStatus, PeerOutage, Trustline};
@@ -51,10 +51,7 @@ impl Collector<'_> {
 
     pub(super) fn add_other_version(&mut self, trustline: &Trustline, status: &LinkStatus) {
         let (name, record) = (trustline.get_peer_label(), &trustline.record);
-        let message = if record.ledger_version < *LEDGER_VERSIONS.end()
-            && record.state.is_open()
-            && status.has_caught_up
-        {
+        let message = if record.ledger_version < SET_OFF_VERSION && record.state.is_open() && status.has_caught_up {
             format!(
                 "The node of {name} has an earlier release. Invoices and payments continue, but nothing is set off on \
                  this trustline until that firm upgrades."

@@ -100,7 +100,7 @@ impl Network {
             rules: match self.ledger_version {
                 ..4 => EntryRules::Version3,
                 4..7 => EntryRules::VERSION_4,
-                _ => EntryRules::Version7,
+                _ => EntryRules::LATEST,
             },
             operation,
         };

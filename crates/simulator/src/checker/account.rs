@@ -74,7 +74,7 @@ impl Account {
     }
 
     fn is_version_7(&self) -> bool {
-        self.rules == Some(EntryRules::Version7)
+        self.rules >= Some(EntryRules::Version7)
     }
 
     fn allows_corrections(&self) -> bool {

@@ -69,7 +69,7 @@ impl OpenItems {
 
     pub fn start_entry(&mut self, now: Time, rules: EntryRules) {
         (self.now, self.is_version_4, self.is_version_7) =
-            (now, rules != EntryRules::Version3, rules == EntryRules::Version7);
+            (now, rules != EntryRules::Version3, rules >= EntryRules::Version7);
     }
 
     /// Decides again which invoices are immature.

@@ -50,7 +50,7 @@ fn draw_operation(random: &mut Random, step: u64, rules: EntryRules) -> Operatio
     let other = random.random_bool(0.5).then(|| draw_number(random));
     let secret = Secret([random.random_range(0..3); 32]);
     let date = Date((step / 20) as i32 + random.random_range(-2..3));
-    let body = match random.random_range(0..if rules == EntryRules::Version7 { 36 } else { 24 }) {
+    let body = match random.random_range(0..if rules >= EntryRules::Version7 { 36 } else { 24 }) {
         0..=5 => DocumentBody::Invoice { amount: amount + amount, issue_date: None, due_date: other.map(|_| date) },
         6 => DocumentBody::CreditNote { amount, invoice: other, issue_date: None },
         7 => DocumentBody::Payment { amount, invoices, announcement: other },
@@ -179,7 +179,7 @@ fn run_sequence(seed: u64, upgrade_steps: [u64; 2]) -> u64 {
         let is_follower = if step < 2 { step == 1 } else { random.random_bool(follower_share) };
         let follower = Origin::Follower { nonce: step, authenticator: Authenticator([0; 16]) };
         let rules = if step >= upgrade_steps[1] {
-            EntryRules::Version7
+            if step < upgrade_steps[1] + STEP_COUNT / 4 { EntryRules::Version7 } else { EntryRules::Version8 }
         } else if step < upgrade_steps[0] {
             EntryRules::Version3
         } else {
@@ -207,7 +207,7 @@ fn run_sequence(seed: u64, upgrade_steps: [u64; 2]) -> u64 {
         }
         model.apply_entry(&entry);
         assert_eq!(model.summary.violations, [], "seed {seed}: {entry:?}");
-        for side in Side::ALL.into_iter().filter(|_| rules == EntryRules::Version7) {
+        for side in Side::ALL.into_iter().filter(|_| rules >= EntryRules::Version7) {
             let (account, capacity) = (&model.account, state.get_lift_capacity(side, booked_at));
             let Capacity { cancel, restore, .. } = account.get_capacity(side);
             let expected = [account.get_debt(side), account.lifts.sum_provisional(side), cancel, restore];

@@ -27,7 +27,7 @@ fn build_entry(author: Side, operation: Operation) -> Entry {
     Entry {
         booked_at: Time(0),
         origin: if author == Side::Sequencer { Origin::Sequencer } else { follower },
-        rules: EntryRules::Version7,
+        rules: EntryRules::LATEST,
         operation,
     }
 }

@@ -47,7 +47,7 @@ impl Attack {
     }
 
     fn build_entry(&self, origin: Origin, operation: Operation) -> Entry {
-        Entry { booked_at: self.simulation.get_time(), origin, rules: EntryRules::Version7, operation }
+        Entry { booked_at: self.simulation.get_time(), origin, rules: EntryRules::LATEST, operation }
     }
 
     fn sign_head(&self, head: Head) -> SignedHead {
@@ -521,7 +521,7 @@ fn accepts_invented_key(victim: Identity, peer: &Identity) -> bool {
     }
     let TrustlineView { id, side, .. } = node.get_trustline(link);
     let operation = Operation::ReplaceKey { side, signing_key: invented.get_public_key() };
-    let entry = Entry { booked_at: now, origin: Origin::Sequencer, rules: EntryRules::Version7, operation };
+    let entry = Entry { booked_at: now, origin: Origin::Sequencer, rules: EntryRules::LATEST, operation };
     let head = Head::from_trustline(id).chain_entry(&entry);
     let (mut messages, mut signature) =
         (vec![Message::Hello(Versions::SUPPORTED)], peer.sign(&head.get_signed_message(id)));

@@ -186,7 +186,7 @@ impl MemoryBackend {
         let (store, sequence) = (store.get_mut(), state.head.entry_count + 1);
         let follower = Origin::Follower { nonce: sequence, authenticator: Authenticator([0; 16]) };
         let origin = if author == Side::Follower { follower } else { Origin::Sequencer };
-        let entry = Entry { booked_at: self.now, origin, rules: EntryRules::Version7, operation };
+        let entry = Entry { booked_at: self.now, origin, rules: EntryRules::LATEST, operation };
         let applied = state.apply(&entry, store)?;
         for (key, record) in entry.get_index_items(sequence, applied.is_held) {
             let event = parse_number(&key.number).filter(|_| key.kind == DocumentKind::Invoice);

@@ -259,8 +259,10 @@ fn run_steps(steps: &[Step], old_count: usize) {
         };
         let rules = if index < old_count {
             EntryRules::Version4 { is_set_off_deferred: step.flags[2] }
-        } else {
+        } else if index < 2 * old_count {
             EntryRules::Version7
+        } else {
+            EntryRules::Version8
         };
         let entry = Entry { booked_at: now, origin: build_origin(author, &state), rules, operation };
         assert_eq!(decode(&encode(&entry)).as_ref(), Ok(&entry));
@@ -289,7 +291,7 @@ fn run_steps(steps: &[Step], old_count: usize) {
     for _ in 0..4 {
         let operation = Operation::SetOff { through_sequence: state.head.entry_count };
         let entry =
-            Entry { booked_at: now, origin: build_origin(BUYER, &state), rules: EntryRules::Version7, operation };
+            Entry { booked_at: now, origin: build_origin(BUYER, &state), rules: EntryRules::LATEST, operation };
         assert_eq!(state.apply(&entry, &mut store), replay.apply(&entry));
     }
     assert!(state.get_set_off_time().is_none_or(|time| time > now));

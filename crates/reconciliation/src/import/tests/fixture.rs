@@ -143,7 +143,7 @@ impl Mill {
         let sequence = log.replay.state.head.entry_count + 1;
         let follower = Origin::Follower { nonce: sequence, authenticator: Authenticator([0; 16]) };
         let origin = if author == Side::Follower { follower } else { Origin::Sequencer };
-        let entry = Entry { booked_at, origin, rules: EntryRules::Version7, operation };
+        let entry = Entry { booked_at, origin, rules: EntryRules::LATEST, operation };
         log.replay.apply(&entry)?;
         log.numbers.extend(entry.get_index_items(sequence, false).map(|(key, _)| (key, sequence)));
         Ok(())

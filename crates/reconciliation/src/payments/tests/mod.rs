@@ -93,7 +93,7 @@ impl Mill {
             Side::Sequencer => Origin::Sequencer,
             Side::Follower => Origin::Follower { nonce: sequence, authenticator: Authenticator([0; 16]) },
         };
-        let entry = Entry { booked_at: self.get_time(), origin, rules: EntryRules::Version7, operation };
+        let entry = Entry { booked_at: self.get_time(), origin, rules: EntryRules::LATEST, operation };
         log.replay.apply(&entry)?;
         log.numbers.extend(entry.get_index_items(sequence, false).map(|(key, _)| (key, sequence)));
         Ok(())
