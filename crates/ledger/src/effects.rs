@@ -74,6 +74,8 @@ pub enum LedgerEffect {
     SendCredential(ConnectionId, SignedHead),
     /// This node has signed entries up to this booking time, and its disk lacks them.
     DataLoss(LinkId, Time),
+    /// A copy of this node has signed entries while this process was paused or cut off.
+    CopyDetected,
 }
 
 /// The node's key, store and effect queue, which all of its replicas share.

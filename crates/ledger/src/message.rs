@@ -3,8 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::deserialize_bounded;
-use crate::replica::MAX_BATCH_ENTRIES;
-use crate::{Authenticator, Entry, Head, Operation, Precedence, Rejection, Sides, Signature, SignedHead, Time};
+use crate::replica::{MAX_BATCH_ENTRIES, MAX_REPORTED_REFUSALS};
+use crate::{
+    Authenticator, Entry, Head, Operation, Precedence, RefusedProposal, Rejection, Sides, Signature, SignedHead, Time,
+};
 
 /// One message of the log protocol.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,6 +62,11 @@ pub enum LedgerMessage {
     /// What the sender has queued. It needs ledger version 7, and precedes [`LedgerMessage::Hello`] and
     /// [`LedgerMessage::Synced`] unless it is the default.
     Precedence(Precedence),
+    /// The follower's proposals that it will not accept in the log. It needs ledger version 8, and precedes
+    /// [`LedgerMessage::Hello`] unless it is empty.
+    RefusedProposals(
+        #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_REPORTED_REFUSALS>")] Vec<RefusedProposal>,
+    ),
 }
 
 impl LedgerMessage {
@@ -71,7 +78,8 @@ impl LedgerMessage {
             | Self::Synced { .. }
             | Self::WaitingHolds(_)
             | Self::RolledBack(_)
-            | Self::Precedence(_) => "sync",
+            | Self::Precedence(_)
+            | Self::RefusedProposals(_) => "sync",
             Self::Entries { .. } => "entries",
             Self::Acknowledge(_) => "acknowledge",
             Self::Propose { .. } => "propose",
@@ -81,6 +89,13 @@ impl LedgerMessage {
 
     /// Returns whether the sender waits for a reaction.
     pub fn needs_acknowledgement(&self) -> bool {
-        !matches!(self, Self::Acknowledge(_) | Self::Reject { .. } | Self::WaitingHolds(_) | Self::Precedence(_))
+        !matches!(
+            self,
+            Self::Acknowledge(_)
+                | Self::Reject { .. }
+                | Self::WaitingHolds(_)
+                | Self::Precedence(_)
+                | Self::RefusedProposals(_)
+        )
     }
 }

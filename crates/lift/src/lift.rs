@@ -22,6 +22,10 @@ pub(crate) struct Lift {
     pub token: Option<RouteToken>,
     /// Only the initiator has it, and only in the run that drew it.
     pub secret: Option<Secret>,
+    /// The lift is recovered, but this run was up when its upstream trustline lacked it. Only a copy can have forwarded it.
+    pub is_new_in_this_run: bool,
+    /// The downstream edge is unknown, and may be on a trustline that has not caught up since a loss of data.
+    pub may_lack_downstream: bool,
     /// When the lift is unlocked unless it has a verdict by then. It is set while upstream requests an abort.
     pub unlock_time: Option<Time>,
     /// Among honest nodes the lift can no longer commit, but a failure downstream delays the abort.
@@ -52,6 +56,8 @@ impl Lift {
             age_updated_at: None,
             token: None,
             secret: None,
+            is_new_in_this_run: false,
+            may_lack_downstream: false,
             unlock_time: None,
             is_unlocked: false,
             is_stalled: false,

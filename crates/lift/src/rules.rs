@@ -139,9 +139,9 @@ impl Lift {
             Upstream if is_initiator && self.is_unlocked => Some(Signal::Poll),
             _ if is_initiator && let Some(secret) = self.record.revealed_secret => Some(Signal::Reveal(secret)),
             // This is no verdict, because an earlier run may have forwarded the reservation.
-            Upstream if self.is_cancelled() && !self.knows_downstream() => Some(Signal::Decided(Verdict::Abort, None)),
-            Upstream if is_initiator || !self.knows_downstream() => self.is_recovered().then_some(Signal::Poll),
+            Upstream if self.is_cancelled() && self.is_unforwarded() => Some(Signal::Decided(Verdict::Abort, None)),
             Upstream if self.is_unlocked => Some(Signal::Unlock),
+            Upstream if is_initiator || !self.knows_downstream() => self.is_recovered().then_some(Signal::Poll),
             Upstream => self.is_stalled.then_some(Signal::Poll),
             // An initiator cannot have revealed without that edge, and an intermediary forgets it only after a refused offer.
             Downstream if lacks_upstream => Some(Signal::Cancel),
@@ -154,11 +154,15 @@ impl Lift {
         }
     }
 
-    /// Unlocks the lift once an abort has been requested for the unlock delay. A recovered lift only passes unlocks on.
+    /// Unlocks the lift once this node has known for the unlock delay that it cannot commit among honest nodes.
     pub fn update_unlock(&mut self, now: Time) {
-        let is_waiting = self.record.verdict.is_none()
-            && !(self.is_unlocked || self.is_recovered() || self.record.schedule.is_initiator())
-            && self.is_abort_requested();
+        // An earlier run of the last node may have committed, so its recovered lift takes no poll for a cancel.
+        let cannot_commit = match self.is_recovered() {
+            true => self.is_cancelled() || (self.is_new_in_this_run && self.is_unforwarded()),
+            false => self.is_abort_requested(),
+        };
+        let is_waiting =
+            cannot_commit && self.record.verdict.is_none() && !self.is_unlocked && !self.record.schedule.is_initiator();
         let unlock_time = self.unlock_time.unwrap_or(now + self.record.schedule.get_unlock_delay());
         self.is_unlocked |= is_waiting && now >= unlock_time;
         self.unlock_time = (is_waiting && now < unlock_time).then_some(unlock_time);
@@ -206,8 +210,12 @@ impl Lift {
         self.record.schedule.is_initiator() && self.record.revealed_secret.is_none()
     }
 
-    fn knows_downstream(&self) -> bool {
+    pub fn knows_downstream(&self) -> bool {
         self.record.get_edge(Downstream).is_some()
+    }
+
+    fn is_unforwarded(&self) -> bool {
+        !self.knows_downstream() && !self.may_lack_downstream
     }
 
     fn is_cancelled(&self) -> bool {

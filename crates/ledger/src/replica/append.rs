@@ -4,13 +4,20 @@
 use std::time::Duration;
 
 use super::{Clocks, Replica};
-use crate::{DocumentKind, Effects, Entry, EntryRules, Operation, Origin, RULES_VERSION, Rejection, Side};
+use crate::{
+    Document, DocumentBody, DocumentKind, Effects, Entry, EntryRules, Operation, Origin, RULES_VERSION, Rejection, Side,
+};
 
 /// A `SetOff` does what is due when it is appended. One that has waited longer, as in a pause of this node, could pass a
 /// hold that the follower has queued before its invoice was due. The follower proposes it again.
 const MAX_PROPOSAL_DELAY: Duration = Duration::from_secs(10);
 /// The rules of ledger version 6 under which an entry sets nothing off.
 const DEFERRING_RULES: EntryRules = EntryRules::Version4 { is_set_off_deferred: true };
+
+/// Returns an operation without effect.
+pub(super) fn build_note(number: String) -> Operation {
+    Operation::Document(Document { number, body: DocumentBody::Amend(Vec::new()) })
+}
 
 /// Returns the rules of new entries on a connection with `ledger_version`.
 pub(super) fn select_rules(ledger_version: u16) -> EntryRules {

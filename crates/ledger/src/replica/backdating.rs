@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::append::build_note;
 use super::{Clocks, Replica};
-use crate::{Document, DocumentBody, Effects, Entry, LedgerEffect, Operation, Origin, Side, Time};
+use crate::{DocumentBody, Effects, Entry, LedgerEffect, Operation, Origin, Side, Time};
 
 /// Clocks that differ by up to this count as equal.
 const MAX_IGNORED_LAG: Duration = Duration::from_mins(15);
@@ -50,7 +51,7 @@ impl Replica {
         }
         self.record_backdating(booked_at, clocks.later_time);
         let number = format!("{NOTE_PREFIX}{}", clocks.later_time.0 / NOTE_INTERVAL_MICROSECONDS + 1);
-        let note = Operation::Document(Document { number, body: DocumentBody::Amend(Vec::new()) });
+        let note = build_note(number);
         let _interval_has_note = self.append_entry(self.build_entry(Origin::Sequencer, note, clocks), effects);
     }
 

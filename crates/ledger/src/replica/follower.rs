@@ -97,7 +97,7 @@ impl Replica {
                 let mut history = StoredHistory::new(effects, link, find_document);
                 lost_rejections.inspect_entry(self, &entry, &mut history);
                 let applied = self.record.state.apply(&entry, &mut history)?;
-                if self.has_caught_up {
+                if !self.has_lost_disk && self.record.state.head.entry_count > self.lost_entry_count {
                     past_approvals.count_entry(&entry, applied, &self.record.state, clocks)?;
                 }
                 Ok(applied)

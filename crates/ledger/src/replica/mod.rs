@@ -46,6 +46,7 @@ use past_approvals::PastApprovals;
 pub use pending::{PendingView, WaitReason, WithdrawError};
 pub use precedence::Precedence;
 use precedence::PrecedenceExchange;
+pub(crate) use refusals::MAX_REPORTED_REFUSALS;
 pub use refusals::RefusedProposal;
 use sequencer::TailEntry;
 use set_offs::SetOffRetry;
@@ -125,6 +126,8 @@ pub struct Replica {
     pub has_appended: bool,
     /// The trustline has been synced in this run.
     pub has_caught_up: bool,
+    /// The node knows that this log comes from an old or empty disk, and it has not caught up since.
+    pub has_lost_disk: bool,
     /// The last connection that has ended was not synced by then.
     pub has_interrupted_catch_up: bool,
     /// The last comparison found that neither log continues the other.
@@ -167,6 +170,8 @@ pub struct Replica {
     last_nonce: u64,
     /// By outbox position, the lost rejections that apply once the trustline is synced.
     delayed_rejections: Vec<(u64, Rejection)>,
+    /// At the sequencer, what the follower has reported ahead of its head on this connection.
+    peer_refusals: Box<[RefusedProposal]>,
     precedence: PrecedenceExchange,
     set_off_retry: Option<SetOffRetry>,
 }
@@ -181,6 +186,7 @@ impl Replica {
             is_dirty: false,
             has_appended: false,
             has_caught_up: false,
+            has_lost_disk: false,
             has_interrupted_catch_up: false,
             has_conflict: false,
             is_blocked_by_peer: false,
@@ -206,6 +212,7 @@ impl Replica {
             proposals: BTreeMap::new(),
             last_nonce: 0,
             delayed_rejections: Vec::new(),
+            peer_refusals: Box::default(),
             precedence: PrecedenceExchange::default(),
             set_off_retry: None,
             record,
@@ -284,7 +291,7 @@ impl Replica {
         self.has_interrupted_catch_up = !self.is_synced();
         self.phase = Phase::Disconnected;
         self.is_blocked_by_peer = false;
-        self.proposals = BTreeMap::new();
+        (self.proposals, self.peer_refusals) = (BTreeMap::new(), Box::default());
         (self.precedence, self.set_off_retry) = (PrecedenceExchange::default(), None);
         self.requeue_documents(clocks, effects);
     }
@@ -313,6 +320,10 @@ impl Replica {
             }
             (Sequencer, Phase::Synced, LedgerMessage::Propose { nonce, authenticator, operation }) => {
                 self.handle_proposal(nonce, authenticator, operation, clocks, effects)
+            }
+            (Sequencer, Phase::Connected, LedgerMessage::RefusedProposals(refusals)) => {
+                self.peer_refusals = refusals.into();
+                Ok(())
             }
             (Sequencer, _, LedgerMessage::WaitingHolds(_)) => Ok(()),
             (_, _, LedgerMessage::Precedence(precedence)) => {
@@ -349,6 +360,7 @@ impl Replica {
     /// Completes [`LedgerEffect::Synced`].
     pub fn finish_sync(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
         (self.phase, self.has_caught_up, self.has_conflict) = (Phase::Synced, true, false);
+        self.has_lost_disk = false;
         if self.side == Side::Sequencer {
             self.report_precedence(effects);
             let head = self.record.state.head;

@@ -136,8 +136,9 @@ impl Replica {
             effects.emit_when_durable(LedgerEffect::SendHello(self.connection));
             return true;
         }
-        let may_have_report =
-            !self.record.state.has_version_7_rules() || self.build_precedence() != Precedence::default();
+        let may_have_report = !self.record.state.has_version_7_rules()
+            || self.build_precedence() != Precedence::default()
+            || !self.record.refused_proposals.is_empty();
         self.precedence.is_hello_delayed = may_have_report && !self.precedence.has_version;
         if self.precedence.is_hello_delayed {
             return false;
@@ -147,6 +148,7 @@ impl Replica {
             self.send_message(LedgerMessage::WaitingHolds(Sides([true; 2])), effects);
         }
         self.report_precedence(effects);
+        self.report_refusals(effects);
         self.send_hello(effects);
         true
     }

@@ -2,15 +2,23 @@
 //!
 //! A proposal stays authentic until the log has a later nonce. Until then the follower stores the refused ones. It
 //! compares their content, because a copy of this node or a thief of its key may have used the same nonces.
+//!
+//! An honest sequencer can have such a proposal in its tail, if a copy or an old disk of it has given the refusal. So the
+//! follower reports its refusals on each connection, and the sequencer drops that part of its tail.
 
 use serde::{Deserialize, Serialize};
 
+use super::append::build_note;
 use super::follower::Proposal;
-use super::{Replica, Violation};
-use crate::{Digest, Document, DocumentBody, Effects, Entry, Operation, Origin, Time, encoding};
+use super::{Replica, Violation, WINDOW_ENTRIES};
+use crate::{Digest, Document, DocumentBody, Effects, Entry, LedgerMessage, Operation, Origin, Time, encoding};
 
 /// Each write of the trustline's record has all stored refusals.
 const MAX_REFUSAL_COUNT: usize = 256;
+/// A window of proposals can be refused while the note for [`MAX_REFUSAL_COUNT`] is on its way.
+pub(crate) const MAX_REPORTED_REFUSALS: usize = MAX_REFUSAL_COUNT + 2 * WINDOW_ENTRIES;
+/// The first ledger version with [`LedgerMessage::RefusedProposals`].
+const REFUSAL_REPORT_VERSION: u16 = 8;
 
 /// A document of the follower that was refused or withdrawn after it had been proposed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +37,24 @@ fn compute_digest(document: &Document) -> Digest {
     Digest::compute(&[b"sinbrook refusal 1", &bytes])
 }
 
+/// Returns the document of `entry` if it is one of the `refusals`, which are in the order of their nonces.
+pub(super) fn find_refused_document<'a>(refusals: &[RefusedProposal], entry: &'a Entry) -> Option<&'a Document> {
+    let (Origin::Follower { nonce, .. }, Operation::Document(document)) = (entry.origin, &entry.operation) else {
+        return None;
+    };
+    let candidates = &refusals[refusals.partition_point(|refused| refused.max_nonce < nonce)..];
+    let digest = (!candidates.is_empty()).then(|| compute_digest(document))?;
+    candidates.iter().any(|refused| refused.digest == digest).then_some(document)
+}
+
 impl Replica {
+    pub(super) fn report_refusals(&self, effects: &mut dyn Effects) {
+        let refusals = Vec::from_iter(self.record.refused_proposals.iter().copied().take(MAX_REPORTED_REFUSALS));
+        if !refusals.is_empty() && self.record.ledger_version >= REFUSAL_REPORT_VERSION {
+            self.send_message(LedgerMessage::RefusedProposals(refusals), effects);
+        }
+    }
+
     /// Returns the highest nonce that the follower is known to have used.
     pub(super) fn get_last_nonce(&self) -> u64 {
         let refused_nonce = self.record.refused_proposals.last().map_or(0, |refused| refused.max_nonce);
@@ -55,20 +80,15 @@ impl Replica {
         if self.record.refused_proposals.len() >= MAX_REFUSAL_COUNT
             && !self.proposals.values().any(|proposal| matches!(proposal, Proposal::Note))
         {
-            let number = format!("note refusals up to {}", self.get_last_nonce());
-            let note = Document { number, body: DocumentBody::Amend(Vec::new()) };
-            self.send_proposal(Operation::Document(note), Proposal::Note, effects);
+            let note = build_note(format!("note refusals up to {}", self.get_last_nonce()));
+            self.send_proposal(note, Proposal::Note, effects);
         }
     }
 
     pub(super) fn check_revocation(&self, entry: &Entry) -> Result<(), Violation> {
-        let refused = &self.record.refused_proposals;
         // This node has accepted the lost entries once, and may have proposed the document again before that.
         if self.record.state.head.entry_count >= self.lost_entry_count
-            && let (Origin::Follower { nonce, .. }, Operation::Document(document)) = (entry.origin, &entry.operation)
-            && let candidates @ [_, ..] = &refused[refused.partition_point(|refused| refused.max_nonce < nonce)..]
-            && let digest = compute_digest(document)
-            && candidates.iter().any(|refused| refused.digest == digest)
+            && let Some(document) = find_refused_document(&self.record.refused_proposals, entry)
         {
             return Err(Violation(format!("the sequencer has appended {:?} after its refusal", document.number)));
         }

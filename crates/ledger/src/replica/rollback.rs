@@ -44,9 +44,8 @@ impl Replica {
     pub(super) fn handle_lost_entries(&mut self, booked_at: Time, clocks: Clocks, effects: &mut dyn Effects) {
         self.mark_outdated_documents(booked_at, clocks, effects);
         // After a catch-up in this run, the entries are those of a copy that ran while this process was paused.
-        if !self.has_caught_up {
-            effects.emit(LedgerEffect::DataLoss(self.connection.link, booked_at));
-        }
+        let data_loss = LedgerEffect::DataLoss(self.connection.link, booked_at);
+        effects.emit(if self.has_caught_up { LedgerEffect::CopyDetected } else { data_loss });
     }
 
     /// With an `outbox_end`, stops all set-offs and keeps the documents below that position from being sent. Without one,

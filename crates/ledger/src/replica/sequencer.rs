@@ -2,11 +2,13 @@
 
 use std::collections::VecDeque;
 
+use super::append::build_note;
 use super::history::StoredHistory;
+use super::refusals::find_refused_document;
 use super::sending::depends_on_log;
 use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
 use crate::{
-    Applied, Authenticator, DocumentKey, DocumentRecord, Effects, Entry, LedgerEffect, LedgerMessage, LinkId,
+    Applied, Authenticator, DocumentKey, DocumentRecord, Effects, Entry, Head, LedgerEffect, LedgerMessage, LinkId,
     Operation, Origin, Rejection, SignedHead, StoredEntry, TrustlineState,
 };
 
@@ -182,8 +184,9 @@ impl Replica {
         }
         // The follower lacks the whole tail, so a backup's document in it can wait for the owner like the others.
         if target == confirmed && self.tail.iter().any(|entry| self.is_paused_entry(&entry.stored.entry)) {
-            self.drop_tail(effects);
+            self.drop_tail(0, effects);
         }
+        self.drop_refused_entries(clocks, effects);
         // The stored signature is the only proof that the follower accepted the log, so only a signature of that same
         // log, by the key that it names, replaces it.
         let is_key_logged = self.find_unlogged_key(self.side.get_opposite(), effects).is_none();
@@ -234,7 +237,7 @@ impl Replica {
         effects: &mut dyn Effects,
     ) -> Result<(), Rejection> {
         if self.tail.front().is_some_and(|own| own.stored.entry != entry) {
-            self.drop_tail(effects);
+            self.drop_tail(0, effects);
         }
         if self.tail.is_empty() {
             self.restore_backdating(&entry);
@@ -244,11 +247,28 @@ impl Replica {
         Ok(())
     }
 
-    /// Drops a tail from an old disk that the follower never wrote. Its own documents return to the outbox.
-    fn drop_tail(&mut self, effects: &mut dyn Effects) {
-        let dropped = std::mem::take(&mut self.tail);
-        (self.tail_state, self.durable_head, self.is_dirty) = (None, self.record.state.head, true);
-        let entry_count = self.record.state.head.entry_count;
+    /// Drops the tail from the first proposal on that the follower has reported as refused.
+    fn drop_refused_entries(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
+        let refusals = std::mem::take(&mut self.peer_refusals);
+        let is_refused = |entry: &TailEntry| find_refused_document(&refusals, &entry.stored.entry).is_some();
+        let Some(index) = self.tail.iter().position(is_refused) else { return };
+        let note = build_note(format!("note dropped entry {}", self.tail[index].stored.hash));
+        self.drop_tail(index, effects);
+        // A dishonest follower may have this node's signature of the dropped entries. It must acknowledge the note before
+        // any of their documents is decided again, and cannot return them after that.
+        let _quota_used = self.append_entry(self.build_entry(Origin::Sequencer, note, clocks), effects);
+    }
+
+    /// Drops the tail from `index` on, which the follower never wrote. This node's documents return to the outbox.
+    fn drop_tail(&mut self, index: usize, effects: &mut dyn Effects) {
+        let dropped = self.tail.split_off(index);
+        self.tail_state.take_if(|_| index == 0);
+        self.rebuild_tail_state(effects);
+        let head @ Head { entry_count, .. } = self.get_latest_state().head;
+        if self.durable_head.entry_count > entry_count || index == 0 {
+            self.durable_head = head;
+        }
+        self.is_dirty = true;
         let index_keys = dropped.iter().flat_map(|entry| entry.stored.get_index_items()).map(|(key, _)| key);
         effects.truncate_log(self.connection.link, entry_count, index_keys.collect());
         for TailEntry { stored, .. } in dropped {

@@ -5,7 +5,7 @@ use sinbrook_ledger::{LiftId, LinkId, Reservation, Side, Time, TrustlineId, Viol
 use super::reservations::UNMATCHED_SIGNAL;
 use super::{LiftOutput, Participant};
 use crate::record::EdgeStage;
-use crate::{Direction, Signal};
+use crate::{Direction, RECOVERY_PERIOD, Signal};
 
 /// What the rules need to know about one trustline.
 #[derive(Debug)]
@@ -19,13 +19,28 @@ pub(super) struct Neighbour {
     pub caught_up_at: Option<Time>,
     /// Any connection of this run has done so.
     pub has_caught_up: bool,
+    /// No connection has done so since the start or since [`Participant::handle_data_loss`].
+    is_stale: bool,
 }
 
 impl Participant {
     /// Adds the trustline with the next [`LinkId`], on which this node has `side`.
     pub fn add_link(&mut self, trustline: TrustlineId, side: Side) {
-        let neighbour = Neighbour { trustline, side, is_synced: false, caught_up_at: None, has_caught_up: false };
+        let neighbour =
+            Neighbour { trustline, side, is_synced: false, caught_up_at: None, has_caught_up: false, is_stale: true };
         self.neighbours.push(neighbour);
+    }
+
+    /// Takes the evidence, found at `time`, that another run has signed entries which this node lacks.
+    pub fn handle_data_loss(&mut self, time: Time) {
+        self.data_loss_at = self.data_loss_at.max(Some(time));
+        self.neighbours.iter_mut().for_each(|neighbour| neighbour.is_stale = neighbour.caught_up_at.is_none());
+    }
+
+    /// Returns whether a trustline that has not caught up since a loss may have a reservation that can still commit.
+    pub(super) fn may_lack_reservations(&self, now: Time) -> bool {
+        self.data_loss_at.is_some_and(|time| now < time + RECOVERY_PERIOD)
+            && self.neighbours.iter().any(|neighbour| neighbour.is_stale)
     }
 
     /// Takes the start of a connection.
@@ -71,9 +86,10 @@ impl Participant {
     pub fn handle_caught_up(&mut self, now: Time, link: LinkId) {
         let neighbour = &mut self.neighbours[link.get_index()];
         if neighbour.caught_up_at.is_none() {
-            (neighbour.caught_up_at, neighbour.has_caught_up) = (Some(now), true);
+            (neighbour.caught_up_at, neighbour.has_caught_up, neighbour.is_stale) = (Some(now), true, false);
             self.table.modify_active(|lift| {
                 lift.record.edges.iter().flatten().any(|edge| edge.link == link)
+                    || !lift.knows_downstream()
                     || lift.record.upstream_trustline.is_none_or(|trustline| trustline == neighbour.trustline)
             });
         }

@@ -25,6 +25,7 @@ impl Participant {
                 self.outputs.extend(split.map(|split| LiftOutput::Split(Box::new(split))));
                 self.table.finish_lift(lift_id, &lift);
             } else {
+                lift.may_lack_downstream = !lift.knows_downstream() && self.may_lack_reservations(now);
                 self.age_lift(now, &mut lift);
                 self.decide_lift(now, &mut lift);
                 lift.update_unlock(now);

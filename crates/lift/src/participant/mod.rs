@@ -57,6 +57,8 @@ pub struct Participant {
     neighbours: Vec<Neighbour>,
     table: LiftTable,
     clock: AgeClock,
+    /// When the node has last found that its disk is old, or that a copy of it has run.
+    data_loss_at: Option<Time>,
     /// When a drain ends at the latest.
     drain_end: Option<Time>,
     outputs: VecDeque<LiftOutput>,
@@ -77,6 +79,7 @@ impl Participant {
             neighbours: Vec::new(),
             table,
             clock: AgeClock::default(),
+            data_loss_at: None,
             drain_end: None,
             outputs: VecDeque::new(),
         }

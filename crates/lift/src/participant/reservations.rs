@@ -68,6 +68,7 @@ impl Participant {
             }
             None if !neighbour.is_synced || direction == Direction::Upstream => {
                 lift.reserved_at = neighbour.is_synced.then_some(now);
+                lift.is_new_in_this_run = neighbour.has_caught_up;
                 lift.set_edge(direction, link, EdgeStage::Reserved);
                 let is_new_intermediary = !lift.is_recovered() && !lift.record.schedule.is_initiator();
                 self.table.insert(lift_id, lift);

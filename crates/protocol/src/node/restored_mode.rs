@@ -61,6 +61,7 @@ impl Node {
     }
 
     pub(super) fn start_restored_mode(&mut self, now: Time) {
+        self.lifts.handle_data_loss(now);
         let outbox_end = self.links.iter().map(|state| state.replica.get_restored_end()).max().or(Some(0));
         self.set_restored_mode(RestoredMode { restored_at: now.shift(self.wall_clock_offset), outbox_end });
     }
@@ -69,6 +70,13 @@ impl Node {
         self.restored_mode = mode;
         self.effects.write(Write::RestoredMode(mode));
         self.apply_restored_mode();
+    }
+
+    /// Tells the lifts of a restore in an earlier run, after which some trustlines may not have caught up.
+    pub(super) fn report_earlier_restore(&mut self, now: Time) {
+        if let Some(restored_at) = self.get_restored_at() {
+            self.lifts.handle_data_loss(restored_at.min(now));
+        }
     }
 
     pub(super) fn apply_restored_mode(&mut self) {

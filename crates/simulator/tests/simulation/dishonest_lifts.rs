@@ -113,8 +113,12 @@ fn lying_initiator_or_intermediary_takes_nothing_from_a_firm_with_honest_neighbo
 
 /// Returns a fully reserved loop whose initiator sends only what the test injects, and the secret of its lift.
 fn start_attack() -> (Ring, Secret) {
-    let secret = learn_secret(Options::default());
-    let mut ring = Ring::start(HOP_COUNT, Options::default());
+    start_attack_with(Options::default())
+}
+
+fn start_attack_with(options: Options) -> (Ring, Secret) {
+    let secret = learn_secret(options);
+    let mut ring = Ring::start(HOP_COUNT, options);
     ring.drop_signals(0);
     ring.run_until_reserved(HOP_COUNT - 1);
     (ring, secret)
@@ -143,19 +147,34 @@ fn lying_initiator_takes_nothing_from_a_firm_that_pauses_or_crashes() {
     }
 }
 
-/// Node 3 cannot tell that it has forwarded the lift until node 4 is back, and answers the cancel with an abort.
-#[test]
-#[should_panic(expected = "bug 802")]
-fn lying_initiator_takes_nothing_from_a_firm_that_loses_its_disk() {
-    let (mut ring, secret) = start_attack();
+/// Node 3 loses its disk, and cannot tell that it has forwarded the lift until node 4 is back. Returns the shortfalls.
+fn attack_lost_disk(options: Options, is_restarted: bool) -> Vec<u16> {
+    let (mut ring, secret) = start_attack_with(options);
     let ([firm, downstream], now) = ([3, 4].map(|position| ring.get_firm(position)), ring.simulation.get_time());
     ring.simulation.switch_clearing(false);
     ring.simulation.start_fault(FaultKind::Crash(firm, CrashKind::EmptyDisk), SECOND);
     ring.simulation.start_fault(FaultKind::CutLink(firm, downstream), MINUTE);
     send_signal(&mut ring, now, [0, 1], secret.get_lift_id(), Signal::Cancel);
     send_signal(&mut ring, now, [0, HOP_COUNT - 1], secret.get_lift_id(), Signal::Reveal(secret));
+    ring.simulation.run_for(30 * SECOND);
+    is_restarted.then(|| ring.simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), SECOND));
     ring.simulation.run_for(10 * MINUTE);
-    assert!(list_shortfalls(&ring, 0).is_empty(), "bug 802: node 3 has lost the amount");
+    list_shortfalls(&ring, 0)
+}
+
+#[test]
+fn lying_initiator_takes_nothing_from_a_firm_that_loses_its_disk() {
+    for seed in 0..8 {
+        let options = Options { seed, holder_count: 3, ..Options::default() };
+        assert_eq!(attack_lost_disk(options, seed % 2 == 1), [0; 0], "seed {seed}");
+    }
+}
+
+/// Without a record, node 3 does not know that it has a trustline with node 4.
+#[test]
+#[should_panic(expected = "bug 802")]
+fn lying_initiator_takes_nothing_from_a_firm_without_a_recovery_record() {
+    assert!(attack_lost_disk(Options::default(), false).is_empty(), "bug 802: node 3 has lost the amount");
 }
 
 /// Returns the payables less the receivables of the firms whose neighbours are not the initiator.

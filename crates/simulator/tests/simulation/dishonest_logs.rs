@@ -313,6 +313,45 @@ fn check_refused_document(is_restarted: bool) {
     assert!(attack.simulation.get_violation(attack.victim, attack.attacker).unwrap().contains("after its refusal"));
 }
 
+/// The rejection stands for a second instance of the sequencer, which has never seen the first one's tail.
+#[test]
+fn sequencer_drops_a_tail_with_a_proposal_that_its_copy_has_refused() {
+    for (rejection, is_restarted) in
+        [Rejection::NoEffect, Rejection::Blocked].into_iter().flat_map(|cause| [(cause.clone(), false), (cause, true)])
+    {
+        let (mut simulation, sequencer, follower) = build_pair(Side::Sequencer);
+        let withheld = simulation.withhold_messages(sequencer, |_, message| {
+            matches!(message, Message::Ledger(LedgerMessage::Entries { .. }))
+        });
+        for (firm, number) in [(sequencer, "before"), (follower, "refused"), (sequencer, "after")] {
+            assert_eq!(simulation.post_document(firm, 1 - firm, build_invoice(number, Amount(1))), QUEUED);
+        }
+        let Message::Ledger(LedgerMessage::Entries { entries, .. }) = withheld.lock().unwrap()[1].1.clone() else {
+            unreachable!()
+        };
+        let Origin::Follower { nonce, .. } = entries[0].origin else { unreachable!() };
+        let is_withdrawn = rejection == Rejection::Blocked;
+        let rejection = if is_withdrawn { rejection } else { Rejection::Invalid("refused".into()) };
+        let reject = LedgerMessage::Reject { nonce, rejection };
+        simulation.inject_messages(simulation.get_time(), sequencer, follower, vec![reject.into()]);
+        simulation.run_for(SECOND / 10);
+        simulation.update_node(follower, |node| {
+            let position = node.list_outbox(LinkId(0)).next().map(|view| view.position);
+            assert_eq!(
+                position.map(|position| node.withdraw_document(LinkId(0), position, false)),
+                is_withdrawn.then_some(Ok(()))
+            );
+        });
+        simulation.set_interceptor(sequencer, None);
+        let crash = FaultKind::Crash(sequencer, CrashKind::Kill);
+        simulation.start_fault(if is_restarted { crash } else { FaultKind::ResetConnection(0, 1) }, SECOND);
+        simulation.run_for(10 * SECOND);
+        assert_eq!(simulation.get_violation(follower, sequencer), None);
+        assert_eq!(simulation.get_debt(follower, sequencer), Amount(2));
+        assert_eq!(simulation.post_document(follower, sequencer, build_invoice("later", Amount(1))), SAVED);
+    }
+}
+
 const APPROVAL_LIMIT: Amount = Amount(100);
 
 /// Returns a victim with [`APPROVAL_LIMIT`], and one invoice of that amount for each of the last ten days.
@@ -389,13 +428,12 @@ fn raised_approval_limits_of_one_past_day_count_as_one() {
 }
 
 #[test]
-#[should_panic(expected = "bug 804")]
 fn sequencer_cannot_backdate_invoices_in_the_first_catch_up_of_a_run() {
     let (mut attack, entries) = prepare_backdated_invoices();
     let fault = FaultKind::Crash(attack.victim, CrashKind::Kill);
     send_in_catch_up(&mut attack, entries, fault);
     let approved_amount = get_approved_amount(&attack);
-    assert!(approved_amount <= APPROVAL_LIMIT, "bug 804: {approved_amount} is approved on one day");
+    assert!(approved_amount <= APPROVAL_LIMIT, "{approved_amount} is approved on one day");
 }
 
 #[test]

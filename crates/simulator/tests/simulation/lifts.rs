@@ -9,7 +9,8 @@ use sinbrook_simulator::simulator::{CrashKind, FaultKind, Options, Simulation, b
 
 use crate::invariants::REST_TIMEOUT;
 use crate::support::{
-    DAY, DEBT, LIMIT, LONG_OUTAGE, QUEUED, Ring, SAVED, SECOND, SPARE_FIRM_COUNT, SimulationExt, add_loop, is_refusal,
+    DAY, DEBT, HOUR, LIMIT, LONG_OUTAGE, MINUTE, QUEUED, Ring, SAVED, SECOND, SPARE_FIRM_COUNT, SimulationExt,
+    add_loop, is_refusal,
 };
 
 /// Calls `interrupt` with each position of a loop, after each step that its firm takes until the lift is over.
@@ -350,4 +351,28 @@ fn node_that_lost_its_abort_ignores_the_reveal_of_an_initiator_whose_clock_stood
         ring.simulation.start_fault(FaultKind::ResetConnection(last, initiator), Duration::ZERO);
         assert_eq!(ring.simulation.assert_promises(&[]).total_debt, Amount::ZERO, "seed {seed}");
     }
+}
+
+/// A jump of the clocks that never step is a pause of the process, which ends its connections.
+#[test]
+fn edges_between_running_nodes_are_released_after_all_clocks_jump() {
+    const HOP_COUNT: u16 = 8;
+    let cases = (0..HOP_COUNT).flat_map(|position| (0..40).map(move |step_count| (position, step_count)));
+    Vec::from_iter(cases).into_par_iter().for_each(|(position, step_count)| {
+        let mut ring = Ring::start(HOP_COUNT, Options { seed: step_count, ..Options::default() });
+        let (failed_firm, firms) = (ring.get_firm(position), 0..u32::from(HOP_COUNT));
+        ring.simulation.run_for(SECOND / 100 * step_count as u32);
+        ring.simulation.start_fault(FaultKind::Crash(failed_firm, CrashKind::PowerLoss), 2 * DAY);
+        ring.simulation.run_for(SECOND / 100 * (step_count % 4) as u32);
+        ring.simulation.switch_clearing(false);
+        let build_fault = if step_count % 8 < 4 { FaultKind::Pause } else { FaultKind::Sleep };
+        firms
+            .filter(|&firm| firm != failed_firm)
+            .for_each(|firm| ring.simulation.start_fault(build_fault(firm), 19 * HOUR));
+        ring.simulation.run_for(19 * HOUR + MINUTE);
+        let edges = (position + 1..position + HOP_COUNT - 1).map(|edge| edge % HOP_COUNT);
+        let locked_edges = Vec::from_iter(edges.filter(|&edge| ring.is_locked(edge)));
+        assert!(locked_edges.is_empty(), "position {position}, step {step_count}: edges {locked_edges:?} are locked");
+        ring.simulation.assert_promises(&[]);
+    });
 }

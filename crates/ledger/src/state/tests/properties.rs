@@ -290,8 +290,7 @@ fn run_steps(steps: &[Step], old_count: usize) {
     // What is due gets done, so that a follower stops proposing set-offs.
     for _ in 0..4 {
         let operation = Operation::SetOff { through_sequence: state.head.entry_count };
-        let entry =
-            Entry { booked_at: now, origin: build_origin(BUYER, &state), rules: EntryRules::LATEST, operation };
+        let entry = Entry { booked_at: now, origin: build_origin(BUYER, &state), rules: EntryRules::LATEST, operation };
         assert_eq!(state.apply(&entry, &mut store), replay.apply(&entry));
     }
     assert!(state.get_set_off_time().is_none_or(|time| time > now));

@@ -419,7 +419,6 @@ fn run_small_seed(seed: u64, severity: Severity) {
 }
 
 #[test]
-#[should_panic(expected = "was answered as saved and is missing")]
 fn trustline_continues_after_a_copy_of_its_sequencer_has_refused_a_proposal() {
     run_small_seed(78_002_404, Severity::BlockedKeys);
 }
