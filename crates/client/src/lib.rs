@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use sinbrook_store::config::{Config, ConfigError};
 use ureq::http::Response;
+use ureq::tls::{RootCerts, TlsConfig};
 use ureq::{Agent, Body, RequestBuilder, Timeout};
 
 /// The response header with the least number of trustlines whose peer has not confirmed that an export is complete.
@@ -196,7 +197,10 @@ impl Client {
 fn build_agent(timeout: Duration) -> Agent {
     // A proxy from the environment would see the token.
     let config = Agent::config_builder().proxy(None).http_status_as_error(false).timeout_connect(Some(CONNECT_TIMEOUT));
-    config.timeout_per_read(Some(timeout)).timeout_per_write(Some(timeout)).build().into()
+    #[expect(deprecated, reason = "ring has no post-quantum key exchange, but aws-lc-rs costs 50 ms at each start")]
+    let provider = rustls::crypto::ring::default_provider().into();
+    let tls = TlsConfig::builder().root_certs(RootCerts::PlatformVerifier).unversioned_rustls_crypto_provider(provider);
+    config.tls_config(tls.build()).timeout_per_read(Some(timeout)).timeout_per_write(Some(timeout)).build().into()
 }
 
 fn parse_body<T: DeserializeOwned>(body: impl Read) -> Result<T, ClientError> {

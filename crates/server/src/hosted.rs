@@ -37,6 +37,8 @@ pub struct Hosting {
     pub public_url: String,
     /// The `host:port` of the host's port for peers.
     pub advertised_address: String,
+    /// The least severe level to log.
+    pub log_level: String,
     /// The limit of the data segment.
     pub max_memory_bytes: u64,
     /// The limit of each file.

@@ -9,16 +9,13 @@ use sinbrook_platform::files::{StagedFile, attach_path, read_text_file, write_pr
 use sinbrook_protocol::{PublicKey, Signer};
 use sinbrook_store::DirectoryError;
 use sinbrook_store::config::{
-    CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, LOST_KEY_PREFIX, generate_bound_token,
-    generate_key_line, load_identity, parse_identity, set_tokens,
+    CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, LOST_KEY_PREFIX, MAX_REPLACED_KEYS,
+    generate_bound_token, generate_key_line, load_identity, parse_identity, set_tokens,
 };
 use sinbrook_store::database::{self, LEDGER_FILE_NAME, Store, StoreError, has_node_data};
 use sinbrook_store::local_settings::LocalSettings;
 use sinbrook_store::phrase::RecoveryPhrase;
 use utoipa::ToSchema;
-
-/// The revocations of this many keys fit into a handshake message.
-const MAX_REPLACED_KEYS: usize = 30;
 
 /// A firm's secrets after a replacement.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -9,8 +9,10 @@ use clap::{Args, Subcommand};
 use serde_json::json;
 use sinbrook_platform::process::spawn_cleanup_process;
 use sinbrook_platform::signals::watch_unignored_stop_signals;
+use sinbrook_protocol::PublicKey;
 use sinbrook_store::DirectoryError;
 use sinbrook_store::backup::{Encryption, PendingBackup};
+use sinbrook_store::phrase::RecoveryPhrase;
 use sinbrook_store::restore::{Restoration, restore_backup};
 
 use crate::action::block_on;
@@ -18,6 +20,14 @@ use crate::action::block_on;
 /// What the owner of a restored data directory must do.
 pub const CONFIRMATION_NOTE: &str = "The node takes its later settings from the partners that hold its recovery record, \
     and then resumes by itself. If none has it, `sinbrook attention` says what to do.";
+
+/// Returns what the owner of a firm that has moved, and so got `new_key`, must do.
+pub fn describe_move(new_key: PublicKey) -> String {
+    format!(
+        "The move has replaced the firm's key, tokens and logins. The new key is {new_key}\nGive it to each trading \
+         partner in person or by telephone, for `sinbrook approve-key`. Their trustlines wait until then."
+    )
+}
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -30,6 +40,9 @@ pub enum Command {
         /// Write a file that restores without the recovery phrase. Whoever has it can act as the firm
         #[arg(long)]
         unencrypted: bool,
+        /// Write an export of the stopped node, which moves to a host or another computer. Its restore replaces the key
+        #[arg(long = "move", conflicts_with = "unencrypted")]
+        is_move: bool,
     },
     /// Restore a backup into a directory that has no ledger
     ///
@@ -51,8 +64,12 @@ pub struct Arguments {
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     let (text, arguments) = match command {
-        Command::Backup { arguments, unencrypted } => {
-            let encryption = if unencrypted { Encryption::Never } else { Encryption::OncePhraseIsKnown };
+        Command::Backup { arguments, unencrypted, is_move } => {
+            let encryption = match (is_move, unencrypted) {
+                (true, _) => Encryption::ForMove,
+                (_, true) => Encryption::Never,
+                _ => Encryption::OncePhraseIsKnown,
+            };
             let note = match (create_backup(&arguments.data_directory, &arguments.file, encryption)?, unencrypted) {
                 (true, _) => "Restoring it needs the recovery phrase, which `sinbrook recovery-phrase` prints.",
                 (false, true) => "It is not encrypted and has the private key, so keep it secret.",
@@ -64,20 +81,27 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             (format!("Wrote {}. {note}", arguments.file.display()), arguments)
         }
         Command::Restore(arguments) => {
-            let Restoration { config, notes } = match restore_backup(&arguments.file, &arguments.data_directory, None) {
-                Err(error @ DirectoryError::NeedsPhrase) => {
-                    let phrase = crate::recovery::ask_phrase().context(error)?;
-                    restore_backup(&arguments.file, &arguments.data_directory, Some(phrase))?
-                }
-                result => result?,
-            };
+            let Restoration { config, notes, new_key } =
+                match restore_backup(&arguments.file, &arguments.data_directory, None) {
+                    Err(error @ DirectoryError::NeedsPhrase) => {
+                        let phrase = crate::recovery::ask_phrase().context(error)?;
+                        restore_backup(&arguments.file, &arguments.data_directory, Some(phrase))?
+                    }
+                    result => result?,
+                };
             notes.iter().for_each(|note| eprintln!("{note}"));
-            let text = format!(
-                "Restored {}. Make sure that its previous node is stopped, then run: sinbrook run --data-directory {}\n\
-                 It fetches everything since the backup from its peers.\n{CONFIRMATION_NOTE}",
+            let mut text = format!(
+                "Restored {}. Make sure that its previous node is stopped, then run: sinbrook run --data-directory {}\n",
                 config.name,
                 arguments.data_directory.display()
             );
+            text += &match new_key {
+                Some(key) => {
+                    let phrase = RecoveryPhrase::load(&arguments.data_directory)?.to_string();
+                    describe_move(key) + "\n" + &crate::recovery::format_phrase(&phrase)
+                }
+                None => format!("It fetches everything since the backup from its peers.\n{CONFIRMATION_NOTE}"),
+            };
             (text, arguments)
         }
     };

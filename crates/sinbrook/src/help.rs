@@ -4,7 +4,7 @@ use clap::Command;
 use clap::builder::StyledStr;
 
 /// Each heading with the names of its commands.
-const GROUPS: [(&str, &str); 9] = [
+const GROUPS: [(&str, &str); 10] = [
     ("Run a node", "init run page status attention"),
     ("Connect firms", "invite accept invitations revoke accounts addresses dial connections"),
     ("Trustlines", "trustlines trustline limit account close reopen write-off"),
@@ -13,6 +13,7 @@ const GROUPS: [(&str, &str); 9] = [
     ("Clearing", "clearing set-off finalize default-set-off consent cleared signed-total add-totals splits"),
     ("Books", "invoices documents adjustments history holds notices changes statement export exports journal verify"),
     ("Keys and recovery", "recovery recovery-phrase recover backup restore key block unblock replace-key approve-key"),
+    ("Hosting", "host"),
     ("Try and test", "demo scenario testnet simulate"),
 ];
 

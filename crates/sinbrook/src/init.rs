@@ -22,15 +22,8 @@ pub struct Arguments {
     /// The firm's name, which its peers see
     #[arg(long)]
     name: String,
-    /// The firm's number in a company or tax register, for set-off notices
-    #[arg(long, value_name = "NUMBER")]
-    registration_number: Option<String>,
-    /// The firm's postal address on one line, for set-off notices
-    #[arg(long, value_name = "ADDRESS")]
-    postal_address: Option<String>,
-    /// The ISO 4217 code of every amount, such as EUR
-    #[arg(long, value_name = "CODE")]
-    currency: String,
+    #[command(flatten)]
+    firm: FirmArguments,
     /// Where to accept peers [default: a free port on every interface]
     #[arg(long, value_name = "IP:PORT")]
     listen_address: Option<SocketAddr>,
@@ -51,15 +44,36 @@ pub struct Arguments {
     backup_directory: Option<PathBuf>,
 }
 
+/// The details of a new firm.
+#[derive(clap::Args)]
+pub struct FirmArguments {
+    /// The firm's number in a company or tax register, for set-off notices
+    #[arg(long, value_name = "NUMBER")]
+    registration_number: Option<String>,
+    /// The firm's postal address on one line, for set-off notices
+    #[arg(long, value_name = "ADDRESS")]
+    postal_address: Option<String>,
+    /// The ISO 4217 code of every amount, such as EUR
+    #[arg(long, value_name = "CODE")]
+    currency: String,
+}
+
+impl FirmArguments {
+    /// Returns the settings of the firm `name`. One that `has_key` already may have any currency.
+    pub fn build_config(self, name: &str, api_address: SocketAddr, has_key: bool) -> anyhow::Result<Config> {
+        let Self { registration_number, postal_address, currency } = self;
+        let decimal_count = get_decimal_count(&currency.to_ascii_uppercase());
+        anyhow::ensure!(
+            decimal_count <= 2 || has_key,
+            "currency {currency} has {decimal_count} decimal places, but amounts have at most two"
+        );
+        Ok(Config { registration_number, postal_address, ..Config::new(name, &currency, api_address) })
+    }
+}
+
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     // A node that is recovered from its key keeps the currency of its trustlines.
     let has_key = arguments.data_directory.join(config::IDENTITY_FILE_NAME).exists();
-    let decimal_count = get_decimal_count(&arguments.currency.to_ascii_uppercase());
-    anyhow::ensure!(
-        decimal_count <= 2 || has_key,
-        "currency {} has {decimal_count} decimal places, but amounts have at most two",
-        arguments.currency
-    );
     if let Some(Ok(address)) = arguments.advertised_address.as_deref().map(str::parse::<SocketAddr>) {
         anyhow::ensure!(
             !address.ip().to_canonical().is_unspecified(),
@@ -67,8 +81,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         );
     }
     let api_address = choose_address(arguments.api_address, Ipv4Addr::LOCALHOST.into(), arguments.listen_address)?;
-    let mut config = Config::new(&arguments.name, &arguments.currency, api_address);
-    (config.registration_number, config.postal_address) = (arguments.registration_number, arguments.postal_address);
+    let mut config = arguments.firm.build_config(&arguments.name, api_address, has_key)?;
     let resolve_directory =
         |path: PathBuf| path.canonicalize().with_context(|| format!("--backup-directory {}", path.display()));
     config.backup_directory = arguments.backup_directory.map(resolve_directory).transpose()?;

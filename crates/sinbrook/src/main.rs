@@ -9,6 +9,8 @@ mod control;
 mod demo;
 mod documents;
 mod help;
+#[cfg(target_os = "linux")]
+mod host;
 mod import;
 mod init;
 mod invitations;
@@ -56,6 +58,9 @@ enum Command {
     Init(init::Arguments),
     /// Run a firm's node until it is stopped
     Run(run::Arguments),
+    /// Run many firms on one server
+    #[cfg(target_os = "linux")]
+    Host(host::Arguments),
     /// Print a link that opens the node's web page
     Page(page::Arguments),
     /// Post the invoices of CSV, XML or PDF files, or state the open amounts by a complete export
@@ -107,6 +112,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         #[cfg(feature = "testnet")]
         Command::Testnet(command) => testnet::run_command(command),
         Command::Init(arguments) => init::run_command(arguments),
+        #[cfg(target_os = "linux")]
+        Command::Host(arguments) => host::run_command(arguments),
         Command::Page(arguments) => page::run_command(arguments),
         Command::Import(arguments) => import::run_command(arguments),
         Command::Source(command) => source::run_command(command),
@@ -134,10 +141,18 @@ fn print_completion(shell: clap_complete::Shell) -> anyhow::Result<()> {
     Ok(io::stdout().write_all(&script)?)
 }
 
-fn main() -> ExitCode {
+fn parse_arguments() -> Arguments {
     let matches = help::group_subcommands(Arguments::command()).get_matches();
-    let arguments = Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
-    match run_command(arguments.command) {
+    Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit())
+}
+
+fn main() -> ExitCode {
+    // Building the parser of all commands would leave each hosted firm with a larger heap.
+    let result = match std::env::var(sinbrook_server::hosted::HOSTING_VARIABLE) {
+        Ok(hosting_json) => run::run_hosted_firm(&hosting_json),
+        Err(_) => run_command(parse_arguments().command),
+    };
+    match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use sinbrook_server::hosted::Hosting;
 use sinbrook_server::process::{RunOptions, run_node};
 
 use crate::log_writer::{LogWriter, is_log_writable};
@@ -11,21 +12,43 @@ pub struct Arguments {
     /// The directory that `sinbrook init` created
     #[arg(long, env = "SINBROOK_DATA_DIRECTORY", value_name = "DIR")]
     data_directory: PathBuf,
-    /// The least severe level to log on standard error: error, warn, info or debug
-    #[arg(long, env = "SINBROOK_LOG_LEVEL", value_name = "LEVEL", default_value = "info")]
-    log_level: tracing::Level,
+    #[command(flatten)]
+    log: LogArguments,
     /// Run as the child of a test network: see `RunOptions::is_supervised`
     #[arg(long, hide = true)]
     supervised: bool,
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    // An unwritable log must not stop the node.
-    let logger = tracing_subscriber::fmt().with_writer(|| LogWriter).log_internal_errors(false);
-    logger.with_target(false).with_max_level(arguments.log_level).init();
-    let result = run_node(&arguments.data_directory, RunOptions { is_supervised: arguments.supervised, hosting: None });
-    if result.is_err() && !is_log_writable() {
-        std::process::exit(1);
+#[derive(clap::Args)]
+pub struct LogArguments {
+    /// The least severe level to log on standard error: error, warn, info or debug
+    #[arg(long, env = "SINBROOK_LOG_LEVEL", value_name = "LEVEL", default_value = "info")]
+    log_level: tracing::Level,
+}
+
+impl LogArguments {
+    /// Calls `run` with a log on standard error.
+    pub fn run_with_log(&self, run: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
+        // An unwritable log must not stop the process.
+        let logger = tracing_subscriber::fmt().with_writer(|| LogWriter).log_internal_errors(false);
+        logger.with_target(false).with_max_level(self.log_level).init();
+        let result = run();
+        if result.is_err() && !is_log_writable() {
+            std::process::exit(1);
+        }
+        result
     }
-    Ok(result?)
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let options = RunOptions { is_supervised: arguments.supervised, hosting: None };
+    arguments.log.run_with_log(|| Ok(run_node(&arguments.data_directory, options)?))
+}
+
+/// Runs the firm that a host has described in `hosting_json`.
+pub fn run_hosted_firm(hosting_json: &str) -> anyhow::Result<()> {
+    let hosting: Hosting = serde_json::from_str(hosting_json)?;
+    let (log, data_directory) =
+        (LogArguments { log_level: hosting.log_level.parse()? }, hosting.data_directory.clone());
+    log.run_with_log(|| Ok(run_node(&data_directory, RunOptions { is_supervised: false, hosting: Some(hosting) })?))
 }

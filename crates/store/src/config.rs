@@ -23,6 +23,8 @@ pub const IDENTITY_FILE_NAME: &str = "identity.key";
 /// Starts a first line that has the firm's first public key, because the seed of that or a later key may be lost.
 pub const LOST_KEY_PREFIX: &str = "lost";
 
+/// The revocations of this many keys fit into a handshake message.
+pub const MAX_REPLACED_KEYS: usize = 30;
 const MIN_TOKEN_BYTES: usize = 16;
 /// The random part of a token that is bound to a key has this many hexadecimal digits.
 const BOUND_TOKEN_PREFIX_BYTES: usize = 32;
@@ -242,7 +244,7 @@ pub fn generate_key_line() -> String {
 }
 
 /// Returns a new bearer token.
-fn generate_token() -> String {
+pub fn generate_token() -> String {
     hex::encode(generate_random_bytes::<20>())
 }
 

@@ -15,10 +15,10 @@ use sinbrook_reports::create_books;
 use tempfile::NamedTempFile;
 
 use crate::DirectoryError;
-use crate::backup::{open_backup, persist_file, remove_checksum};
+use crate::backup::{EXPORT_MARKER_NAME, open_backup, persist_file, remove_checksum};
 use crate::config::{
-    CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, generate_bound_token, is_bound_token, parse_identity,
-    set_tokens,
+    CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, MAX_REPLACED_KEYS, generate_bound_token,
+    generate_key_line, is_bound_token, load_identity, parse_identity, set_tokens,
 };
 use crate::database::{self, LEDGER_FILE_NAME, StoreError};
 use crate::phrase::RecoveryPhrase;
@@ -30,10 +30,15 @@ pub struct Restoration {
     pub config: Config,
     /// One sentence for each value that the directory does not get from the backup.
     pub notes: Vec<String>,
+    /// The signing key that each partner must approve, if the file is an export.
+    pub new_key: Option<PublicKey>,
 }
 
 /// Restores the backup at `path` into `data_directory`. The directory keeps its settings, and the later of the two keys.
 /// An encrypted backup needs `phrase`, unless the directory has its key.
+///
+/// An export lacks nothing, so its node does not start in restored mode. It gets a new key and new tokens, because the
+/// previous computer has the old ones.
 ///
 /// The ledger comes last. Without it the directory is one that has lost its ledger, and a repeat completes it.
 pub fn restore_backup(
@@ -59,8 +64,16 @@ pub fn restore_backup(
         io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => DirectoryError::Damaged(error.to_string()),
         _ => attach_path(path)(error).into(),
     })?;
-    let BackupFiles { key_text, identity, config_text, config } = unpack_backup(&ledger)?;
-    let key_order = compare_keys(&identity, data_directory)?;
+    let BackupFiles { key_text, identity, config_text, config, is_export } = unpack_backup(&ledger)?;
+    let mut key_order = compare_keys(&identity, data_directory)?;
+    let mut new_key_text = matches!(key_order, KeyOrder::NoOwnKey | KeyOrder::BackupIsNewer).then(|| key_text.clone());
+    if is_export && !matches!(key_order, KeyOrder::OwnIsNewer(_)) {
+        if identity.get_replaced_keys().len() >= MAX_REPLACED_KEYS {
+            return Err(DirectoryError::TooManyKeys(MAX_REPLACED_KEYS));
+        }
+        let text = new_key_text.insert(format!("{}\n{}", key_text.trim_end(), generate_key_line()));
+        key_order = KeyOrder::OwnIsNewer(parse_identity(text).expect("the lines are valid").get_signing_key());
+    }
     let mut notes = Vec::new();
     let new_config_text = choose_settings(data_directory, &identity, (&config, &config_text), key_order, &mut notes)?;
     let own_config = Config::parse(&new_config_text)
@@ -74,15 +87,13 @@ pub fn restore_backup(
     if Config::load(data_directory).ok().as_ref() != Some(&own_config) {
         write_private_file(data_directory, CONFIG_FILE_NAME, &new_config_text)?;
     }
-    match key_order {
-        KeyOrder::NoOwnKey | KeyOrder::BackupIsNewer => {
-            write_private_file(data_directory, IDENTITY_FILE_NAME, &key_text)?
-        }
-        KeyOrder::OwnIsNewer(_) => notes.push(format!(
+    if let Some(text) = new_key_text {
+        write_private_file(data_directory, IDENTITY_FILE_NAME, &text)?;
+    } else if let KeyOrder::OwnIsNewer(_) = key_order {
+        notes.push(format!(
             "The directory keeps its {IDENTITY_FILE_NAME}, which replaces the backup's key {}.",
             identity.get_signing_key()
-        )),
-        KeyOrder::Same => {}
+        ));
     }
     if let Some(path) = move_corrupt_transfers(data_directory)? {
         notes.push(format!("The directory's transfers are corrupt, and were moved to {}.", path.display()));
@@ -90,7 +101,8 @@ pub fn restore_backup(
     restore_transfers(ledger.path(), data_directory)?;
     create_books(data_directory).map_err(attach_path(data_directory))?;
     persist_file(ledger, data_directory, &ledger_path)?;
-    Ok(Restoration { config: own_config, notes })
+    let new_key = is_export.then(|| load_identity(data_directory)).transpose()?;
+    Ok(Restoration { config: own_config, notes, new_key: new_key.map(|identity| identity.get_signing_key()) })
 }
 
 /// What a backup has besides the ledger.
@@ -99,6 +111,7 @@ struct BackupFiles {
     identity: Identity,
     config_text: String,
     config: Config,
+    is_export: bool,
 }
 
 /// Checks the copy of a backup in `file`, and turns it into the ledger of a restored node.
@@ -110,6 +123,7 @@ fn unpack_backup(file: &NamedTempFile) -> Result<BackupFiles, DirectoryError> {
     };
     let has_checksum = remove_checksum(file)?;
     let mut files = extract_files(file.path()).map_err(describe_damage)?;
+    let is_export = files.contains_key(EXPORT_MARKER_NAME);
     let mut take_file = |name| files.remove(name).ok_or_else(|| DirectoryError::Damaged(format!("it has no {name}")));
     let (key_text, config_text) = (take_file(IDENTITY_FILE_NAME)?, take_file(CONFIG_FILE_NAME)?);
     let identity = parse_identity(&key_text).ok_or_else(|| DirectoryError::Damaged("its key is malformed".into()))?;
@@ -117,7 +131,7 @@ fn unpack_backup(file: &NamedTempFile) -> Result<BackupFiles, DirectoryError> {
     if !has_checksum {
         database::verify_logs(file.path(), identity.get_public_key()).map_err(describe_damage)?;
     }
-    Ok(BackupFiles { key_text, identity, config_text, config })
+    Ok(BackupFiles { key_text, identity, config_text, config, is_export })
 }
 
 /// Returns the text of the directory's next `config.toml`. It has new tokens if the backup is restored elsewhere, because
@@ -200,11 +214,14 @@ fn extract_files(path: &Path) -> Result<BTreeMap<String, String>, StoreError> {
     connection
         .execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA secure_delete = ON; BEGIN")?;
     database::import_backup(&connection, |name| files.get(name).cloned())?;
-    connection.execute_batch(&format!(
+    if !files.contains_key(EXPORT_MARKER_NAME) {
+        connection.execute("REPLACE INTO records VALUES (?, 0, x'')", [RESTORE_KEY])?;
+    }
+    connection.execute_batch(
         "DROP TABLE files;
          DELETE FROM records WHERE value IS NOT NULL AND (key GLOB 'settings/contacts/acceptances/*'
              OR (key GLOB 'settings/contacts/invitations/*' AND CAST(value AS TEXT) ->> 'accepted_by' IS NULL));
-         REPLACE INTO records VALUES ('{RESTORE_KEY}', 0, x''); COMMIT"
-    ))?;
+         COMMIT",
+    )?;
     Ok(files)
 }

@@ -17,6 +17,7 @@ mod draining;
 mod exports;
 mod format;
 mod host_names;
+mod hosting;
 mod import;
 mod interrupted_backups;
 mod invitations;

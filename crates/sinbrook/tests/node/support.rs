@@ -94,6 +94,11 @@ impl TestNode {
         command.args(["--listen-address", &address, "--api-address", &address]).args(options);
         let output = command.arg("--data-directory").arg(&data_directory).output().unwrap();
         assert!(output.status.success(), "{output:?}");
+        Self::open(data_directory, root)
+    }
+
+    /// Returns the node in `data_directory`, whose log goes to `root`.
+    pub fn open(data_directory: PathBuf, root: TempDir) -> Self {
         Self {
             config: Config::load(&data_directory).unwrap(),
             public_key: load_identity(&data_directory).unwrap().get_public_key(),

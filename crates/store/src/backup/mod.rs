@@ -22,6 +22,8 @@ use crate::transfer_archive::{TRANSFERS_FILE_NAME, back_up_transfers};
 
 pub(crate) use self::encryption::open_backup;
 
+/// The name of an empty file that only an export has.
+pub(crate) const EXPORT_MARKER_NAME: &str = "export";
 /// The checksum follows the last page, where SQLite ignores it.
 const CHECKSUM_BYTES: usize = 32;
 const CHECKSUM_BLOCK_BYTES: u64 = 64 << 10;
@@ -34,7 +36,7 @@ const RESERVED_BYTES: u64 = 8 << 20;
 static COPY_LOCK: Mutex<()> = Mutex::new(());
 
 /// When a backup is encrypted with the recovery phrase.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, PartialEq)]
 pub enum Encryption {
     /// Always.
     Always,
@@ -43,6 +45,10 @@ pub enum Encryption {
     OncePhraseIsKnown,
     /// Never.
     Never,
+    /// With this phrase of a host, in place of the firm's.
+    WithPhrase(RecoveryPhrase),
+    /// Always, and the file is an *export*: the last state of a stopped node, which moves. See `restore_backup`.
+    ForMove,
 }
 
 /// Writes a backup of the node in `data_directory`, which may be running, to a private file in `output_directory`.
@@ -62,7 +68,10 @@ fn complete_backup(
     encryption: Encryption,
 ) -> Result<(NamedTempFile, bool), DirectoryError> {
     let _copy_lock = COPY_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
-    let phrase = write_backup(data_directory, &file)?;
+    let export_lock =
+        (encryption == Encryption::ForMove).then(|| database::lock_directory(data_directory)).transpose()?;
+    let own_phrase = write_backup(data_directory, &file, export_lock.is_some())?;
+    let phrase = if let Encryption::WithPhrase(phrase) = &encryption { phrase } else { &own_phrase };
     let needs_phrase = || match LocalSettings::load(data_directory) {
         Err(StoreError::OlderFormat(_)) => Ok(true),
         result => result.map(|local_settings| local_settings.needs_phrase),
@@ -72,13 +81,17 @@ fn complete_backup(
     }
     let directory = file.path().parent().unwrap_or(data_directory);
     let mut output = NamedTempFile::new_in(directory).map_err(attach_path(directory))?;
-    let result = encryption::encrypt_file(file.as_file(), output.as_file(), &phrase).and_then(|()| output.rewind());
+    let result = encryption::encrypt_file(file.as_file(), output.as_file(), phrase).and_then(|()| output.rewind());
     result.map_err(attach_path(output.path()))?;
     Ok((output, true))
 }
 
 /// Writes a plain backup to `file`, and returns the phrase of its key.
-fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<RecoveryPhrase, DirectoryError> {
+fn write_backup(
+    data_directory: &Path,
+    file: &NamedTempFile,
+    is_export: bool,
+) -> Result<RecoveryPhrase, DirectoryError> {
     Config::load(data_directory)?;
     let file_id = read_file_id(file.path()).map_err(attach_path(file.path()))?;
     check_free_space(data_directory, file.path().parent().unwrap_or(data_directory))?;
@@ -99,6 +112,9 @@ fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<RecoveryP
     let phrase = RecoveryPhrase::list_phrases(&key_text).into_iter().next();
     add_file(IDENTITY_FILE_NAME, key_text)?;
     add_file(CONFIG_FILE_NAME, read_text_file(&data_directory.join(CONFIG_FILE_NAME))?)?;
+    if is_export {
+        add_file(EXPORT_MARKER_NAME, String::new())?;
+    }
     let is_replaced = read_file_id(file.path()).ok() != Some(file_id);
     let append_checksum = |mut file: &File| {
         // SQLite opens the file by its path, and creates an empty database if it has been deleted.

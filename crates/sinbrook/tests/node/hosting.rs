@@ -1,0 +1,381 @@
+//! `sinbrook host` on real processes.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use serde_json::{Value, json};
+use sinbrook_protocol::TrustlineId;
+use tempfile::TempDir;
+
+use crate::support::{TestNode, allocate_loopback_address, build_command, wait_for_agreement, wait_until};
+
+const DOMAIN: &str = "host.test";
+const HTTPS_PORT: u16 = 21443;
+
+/// A process that is killed when it is dropped.
+struct OwnedProcess(Child);
+
+impl Drop for OwnedProcess {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}
+
+/// A host with its own loopback address.
+struct TestHost {
+    process: Option<OwnedProcess>,
+    ip_address: Ipv4Addr,
+    directory: PathBuf,
+    /// The PEM file whose last certificate its clients trust.
+    trusted_path: PathBuf,
+    phrase: String,
+    root: TempDir,
+}
+
+impl TestHost {
+    fn create(options: &[&str]) -> Self {
+        let (ip_address, root) = (allocate_loopback_address(), tempfile::tempdir().unwrap());
+        // The path of the control socket exceeds the size of a socket address.
+        let directory = root.path().join("host".repeat(30));
+        let trusted_path = directory.join("self-signed.pem");
+        let mut host = Self { process: None, ip_address, directory, trusted_path, phrase: String::new(), root };
+        let [https_address, api_address] = [HTTPS_PORT, 21500].map(|port| format!("{ip_address}:{port}"));
+        let arguments =
+            ["init", "--domain", DOMAIN, "--https-address", &https_address, "--first-api-address", &api_address];
+        host.phrase = host.run_json(&[&arguments, options].concat())["recovery_phrase"].as_str().unwrap().into();
+        host
+    }
+
+    fn launch() -> Self {
+        let mut host = Self::create(&[]);
+        host.start();
+        host
+    }
+
+    fn build_command(&self, arguments: &[&str]) -> Command {
+        let mut command = build_command(&[&["host"], arguments].concat());
+        command.arg("--host-directory").arg(&self.directory).current_dir(self.root.path());
+        command.env("SINBROOK_RECOVERY_PHRASE", &self.phrase).env("SSL_CERT_FILE", &self.trusted_path);
+        command
+    }
+
+    #[track_caller]
+    fn run_json(&self, arguments: &[&str]) -> Value {
+        let output = self.build_command(arguments).arg("--json").output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    #[track_caller]
+    fn run_failing(&self, arguments: &[&str]) -> String {
+        let Output { status, stderr, .. } = self.build_command(arguments).output().unwrap();
+        assert_eq!(status.code(), Some(1));
+        String::from_utf8(stderr).unwrap()
+    }
+
+    fn start(&mut self) {
+        let log_path = self.root.path().join("log");
+        self.process = None;
+        self.process =
+            Some(OwnedProcess(self.build_command(&["run"]).stderr(File::create(&log_path).unwrap()).spawn().unwrap()));
+        wait_until("the host runs", || fs::read_to_string(&log_path).unwrap().contains("the host is running"));
+    }
+
+    fn add_firm(&self, name: &str) -> TestNode {
+        self.open_firm(self.run_json(&["add", name, "--currency", "EUR"])["id"].as_str().unwrap())
+    }
+
+    fn open_firm(&self, id: &str) -> TestNode {
+        TestNode::open(self.directory.join("firms").join(id), tempfile::tempdir().unwrap())
+    }
+
+    fn get_firm(&self, id: &str) -> Value {
+        self.run_json(&["list"])["items"].as_array().unwrap().iter().find(|item| item["id"] == id).unwrap().clone()
+    }
+
+    fn get_pid(&self, id: &str) -> Pid {
+        Pid::from_raw(self.get_firm(id)["pid"].as_i64().unwrap() as i32).unwrap()
+    }
+
+    /// Replaces the first line of `file_name` that starts with `key`, or adds one at the top.
+    fn edit_setting(&self, file_name: &str, key: &str, value: Value) {
+        let path = self.directory.join(file_name);
+        let text = fs::read_to_string(&path).unwrap();
+        let lines = text.split_inclusive('\n').filter(|line| !line.starts_with(key));
+        fs::write(path, format!("{key} = {value}\n{}", String::from_iter(lines))).unwrap();
+    }
+
+    fn connect_https(&self, server_name: &str) -> StreamOwned<ClientConnection, TcpStream> {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(CertificateDer::pem_file_iter(&self.trusted_path).unwrap().flatten().last());
+        #[expect(deprecated, reason = "ring is the only provider")]
+        let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+        let mut connection = ClientConnection::new(config.into(), server_name.to_owned().try_into().unwrap()).unwrap();
+        let mut socket = TcpStream::connect((self.ip_address, HTTPS_PORT)).unwrap();
+        connection.complete_io(&mut socket).unwrap();
+        StreamOwned::new(connection, socket)
+    }
+
+    /// Sends a request whose `Host` header always names the mill, and returns the status and the body.
+    fn send_request(&self, prefix: &str, method_and_path: &str, token: &str, body: &str) -> (u16, String) {
+        let (mut stream, mut response) = (self.connect_https(&format!("{prefix}{DOMAIN}")), String::new());
+        let headers = format!("Host: mill.{DOMAIN}\r\nAuthorization: Bearer {token}\r\nContent-Length: {}", body.len());
+        write!(stream, "{method_and_path} HTTP/1.0\r\n{headers}\r\n\r\n{body}").unwrap();
+        stream.read_to_string(&mut response).unwrap();
+        (response[9..12].parse().unwrap(), response.split_once("\r\n\r\n").unwrap().1.into())
+    }
+}
+
+impl Drop for TestHost {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("log of the host:\n{}", fs::read_to_string(self.root.path().join("log")).unwrap_or_default());
+        }
+    }
+}
+
+fn connect_firms(inviter: &TestNode, invitee: &TestNode) -> TrustlineId {
+    let invitation = inviter.run_json(&["invite", "--granted-limit", "1000000", "--accepted-limit", "1000000"]);
+    let result = invitee.run_json(&["accept", invitation["invitation"].as_str().unwrap(), "--yes"]);
+    let trustline = result["trustline_id"].as_str().unwrap().parse().unwrap();
+    wait_for_agreement(inviter, invitee, trustline);
+    trustline
+}
+
+fn is_alive(pid: Pid) -> bool {
+    fs::read_to_string(format!("/proc/{}/status", pid.as_raw_pid())).is_ok_and(|text| !text.contains("State:\tZ"))
+}
+
+#[test]
+fn firms_clear_a_loop_with_an_outside_node_across_kills() {
+    let mut host = TestHost::launch();
+    let (mill, bakery, mut farm) = (host.add_firm("Mill"), host.add_firm("Bakery"), TestNode::create("Farm"));
+    (farm.config.listen_address, farm.config.advertised_address) = (None, None);
+    farm.config.save(&farm.data_directory).unwrap();
+    farm.start();
+    let edges = [(&mill, &bakery, "1000"), (&bakery, &farm, "600"), (&farm, &mill, "800")];
+    let trustlines = [connect_firms(&mill, &bakery), connect_firms(&bakery, &farm), connect_firms(&mill, &farm)];
+    assert_eq!(farm.run_json(&["attention"])["items"], json!([]), "the host is no single relay");
+
+    assert_eq!(mill.post_invoice(trustlines[0], "1", edges[0].2).unwrap(), "saved");
+    kill_process(host.get_pid("mill"), Signal::KILL).unwrap();
+    wait_until("the mill restarts", || {
+        host.get_firm("mill")["failure_count"] == 1 && host.get_firm("mill")["state"] == "running"
+    });
+    assert_eq!(bakery.post_invoice(trustlines[1], "2", edges[1].2).unwrap(), "saved");
+    farm.post_invoice(trustlines[2], "3", edges[2].2).unwrap();
+    assert!(host.run_failing(&["run"]).contains("another host runs"));
+
+    let pids = ["mill", "bakery"].map(|id| host.get_pid(id));
+    kill_process(pids[0], Signal::STOP).unwrap();
+    host.start();
+    assert!(!pids.into_iter().any(is_alive), "a firm has outlived its host");
+    for ((creditor, debtor, _), (trustline, expected)) in
+        edges.into_iter().zip(trustlines.into_iter().zip(["400.00", "0.00", "200.00"]))
+    {
+        wait_until("the loop is cleared", || {
+            creditor.get_trustline(trustline).is_ok_and(|view| view.balance.to_string() == expected)
+        });
+        wait_for_agreement(creditor, debtor, trustline);
+    }
+
+    // The host is not on the path of a trustline.
+    let host_pid = Pid::from_child(&host.process.as_ref().unwrap().0);
+    kill_process(host_pid, Signal::STOP).unwrap();
+    assert_eq!(farm.post_invoice(trustlines[2], "4", "1").unwrap(), "saved");
+    kill_process(host_pid, Signal::CONT).and_then(|()| kill_process(host_pid, Signal::TERM)).unwrap();
+    assert!(host.process.as_mut().unwrap().0.wait().unwrap().success());
+    assert_eq!(fs::read_to_string(host.root.path().join("log")).unwrap().matches("the node has stopped").count(), 2);
+}
+
+#[test]
+fn server_name_alone_selects_the_firm() {
+    let host = TestHost::launch();
+    let (mill, bakery) = (host.add_firm("Mill"), host.add_firm("Bakery"));
+    let get_status = |prefix, firm: &TestNode| host.send_request(prefix, "GET /v1/status", &firm.config.api_token, "");
+    assert!(
+        get_status("mill.", &mill).1.contains("\"Mill\"") && get_status("bakery.", &bakery).1.contains("\"Bakery\"")
+    );
+    assert_eq!(["bakery.", "other.", ""].map(|prefix| get_status(prefix, &mill).0), [401, 404, 404]);
+    host.run_json(&["stop", "bakery"]);
+    assert_eq!(get_status("bakery.", &bakery).0, 503);
+
+    host.edit_setting("host.toml", "max_firms", json!(2));
+    assert!(host.run_failing(&["add", "Farm", "--currency", "EUR"]).contains("max_firms"));
+    assert!(host.run_failing(&["stop", "../firms/mill"]).contains("a-z"));
+
+    let settings = fs::read_to_string(host.directory.join("host.toml")).unwrap();
+    let token = settings.lines().find_map(|line| line.strip_prefix("metrics_token = ")).unwrap().trim_matches('"');
+    assert_eq!(host.send_request("", "GET /metrics", &mill.config.api_token, "").0, 401);
+    let metrics = host.send_request("", "GET /metrics", token, "").1;
+    for line in [
+        "sinbrook_firm_up{firm=\"bakery\"} 0",
+        "sinbrook_firm_up{firm=\"mill\"} 1",
+        "sinbrook_attention_items{firm=\"mill\",kind=\"held\"} 0",
+        "# TYPE sinbrook_firm_up gauge",
+    ] {
+        assert_eq!(metrics.lines().filter(|other| *other == line).count(), 1, "{line}");
+    }
+}
+
+#[test]
+fn flood_and_full_quota_of_one_firm_harm_no_other() {
+    let host = TestHost::launch();
+    let [mill, bakery, farm] = ["Mill", "Bakery", "Farm"].map(|name| host.add_firm(name));
+    let (mill_trustline, farm_trustline) = (connect_firms(&mill, &bakery), connect_firms(&farm, &bakery));
+    let post_invoice = |number: &str| {
+        let invoice = json!({"trustline_id": farm_trustline, "number": number, "amount": "1"}).to_string();
+        host.send_request("farm.", "POST /v1/invoices", &farm.config.api_token, &invoice).0
+    };
+    kill_process(host.get_pid("mill"), Signal::STOP).unwrap();
+    let connections = Vec::from_iter((0..300).map(|_| host.connect_https(&format!("mill.{DOMAIN}"))));
+    assert_eq!((host.send_request("mill.", "GET /health", "", "").0, post_invoice("1")), (503, 201));
+    kill_process(host.get_pid("mill"), Signal::CONT).unwrap();
+    drop(connections);
+    wait_until("the mill answers", || host.send_request("mill.", "GET /health", "", "").0 == 200);
+
+    host.edit_setting("firms/mill/hosting.toml", "max_file_mb", json!(2));
+    host.run_json(&["start", "mill"]);
+    let mut saved_count = 0;
+    wait_until("the quota is full", || {
+        let build_invoice = |index| json!({"trustline_id": mill_trustline, "number": format!("{:0200}", saved_count + index), "amount": "1"});
+        let result = mill
+            .client
+            .post::<Value>("/v1/invoices/batch", &json!({"items": Vec::from_iter((0..500).map(build_invoice))}));
+        saved_count += if result.is_ok() { 500 } else { 0 };
+        host.get_firm("mill")["failure_count"] != 0
+    });
+    assert_eq!((post_invoice("2"), &host.get_firm("farm")["failure_count"]), (201, &json!(0)));
+    host.edit_setting("firms/mill/hosting.toml", "max_file_mb", json!(100));
+    host.run_json(&["start", "mill"]);
+    assert!(wait_for_agreement(&mill, &bakery, mill_trustline).len() > saved_count);
+}
+
+#[test]
+fn move_replaces_the_secrets_and_needs_no_wait_for_exports() {
+    let (old_host, mut new_host) = (TestHost::launch(), TestHost::launch());
+    let (mill, bakery) = (old_host.add_firm("Mill"), old_host.add_firm("Bakery"));
+    let trustline = connect_firms(&mill, &bakery);
+    mill.post_invoice(trustline, "1", "100").unwrap();
+    let old_copy =
+        old_host.run_json(&["backup", "mill"])["output_directory"].as_str().unwrap().to_owned() + "/mill.backup";
+    assert!(old_host.run_failing(&["export", "mill", "missing/mill.export"]).contains("missing"));
+    new_host.phrase = old_host.run_json(&["export", "mill"])["recovery_phrase"].as_str().unwrap().into();
+    assert!(!mill.data_directory.exists() && !old_host.directory.join("staging").exists());
+    assert_eq!(old_host.send_request("mill.", "GET /health", "", "").0, 404);
+
+    let export_path = old_host.root.path().join("mill.export");
+    let new_key = new_host.run_json(&["import", export_path.to_str().unwrap()])["signing_key"].clone();
+    assert!(new_host.run_failing(&["import", export_path.to_str().unwrap(), "--id", "copy"]).contains("as mill"));
+    assert_eq!(new_host.send_request("mill.", "GET /v1/status", &mill.config.api_token, "").0, 401);
+    let moved_mill = new_host.open_firm("mill");
+    bakery.run_json(&["approve-key", "Mill", new_key.as_str().unwrap()]);
+    wait_for_agreement(&moved_mill, &bakery, trustline);
+    let export_past_days =
+        |firm: &TestNode| firm.build_command(&["export", "xero", "--to", "2020-01-31"]).output().unwrap();
+    assert!(export_past_days(&moved_mill).status.success(), "{:?}", export_past_days(&moved_mill));
+
+    // What the old host has kept no longer reaches the partner.
+    old_host.run_json(&["import", &old_copy]);
+    let stolen_mill = old_host.open_firm("mill");
+    wait_until("the old key is refused", || {
+        stolen_mill.run_json(&["connections"])["items"][0]["connection"]["cause"] == "key_refused"
+    });
+    assert!(!export_past_days(&stolen_mill).status.success());
+    assert_eq!(moved_mill.post_invoice(trustline, "2", "1").unwrap(), "saved");
+}
+
+#[test]
+fn single_node_moves_to_a_host_without_its_paths_and_ports() {
+    let (mut host, backups) = (TestHost::launch(), tempfile::tempdir().unwrap());
+    let mut node =
+        TestNode::create_with_options("Mill", &["--relay", "--backup-directory", backups.path().to_str().unwrap()]);
+    let path = host.root.path().join("Mill & Co");
+    node.start();
+    assert!(node.run_failing(&["backup", "--move", path.to_str().unwrap()]).contains("already running"));
+    node.stop(Signal::TERM);
+    node.run_json(&["backup", "--move", path.to_str().unwrap()]);
+    host.phrase = node.phrase.clone();
+    assert_eq!(host.run_json(&["import", "Mill & Co"])["state"], "running");
+    let config = host.open_firm("mill").config.clone();
+    assert_eq!((config.backup_directory, config.listen_address, config.relay), (None, None, false));
+}
+
+#[test]
+fn upgrade_ends_at_the_first_firm_that_does_not_start() {
+    let host = TestHost::launch();
+    let _firms = ["Bakery", "Mill"].map(|name| host.add_firm(name));
+    let program = host.get_firm("mill")["program"].clone();
+    let [old_path, new_path] =
+        ["old", program.as_str().unwrap()].map(|name| host.directory.join("programs").join(name));
+    fs::rename(&new_path, old_path).unwrap();
+    ["bakery", "mill"]
+        .iter()
+        .for_each(|id| host.edit_setting(&format!("firms/{id}/hosting.toml"), "program", json!("old")));
+    std::os::unix::fs::symlink("/bin/false", &new_path).unwrap();
+    let mill_pid = host.get_pid("mill");
+    assert!(host.run_failing(&["upgrade"]).contains("previous program again"));
+    assert_eq!((&host.get_firm("bakery")["state"], host.get_pid("mill")), (&json!("running"), mill_pid));
+
+    fs::remove_file(new_path).unwrap();
+    assert_eq!(host.run_json(&["upgrade", "--output-directory", "backups"])["ids"], json!(["bakery", "mill"]));
+    assert!(host.get_firm("mill")["program"] == program && !is_alive(mill_pid));
+    let mut other_host = TestHost::create(&[]);
+    other_host.phrase = host.phrase.clone();
+    other_host.run_json(&["import", host.root.path().join("backups/mill.backup").to_str().unwrap()]);
+    assert_eq!(other_host.get_firm("mill")["name"], "Mill");
+}
+
+/// Starts the ACME test server Pebble, for which every name leads to `host`.
+fn start_authority(host: &TestHost, port: u16, certificate_directory: &Path) -> [OwnedProcess; 2] {
+    let (ip_address, config_path) = (host.ip_address.to_string(), host.root.path().join("pebble.json"));
+    let config = json!({"pebble": {
+        "listenAddress": format!("127.0.0.1:{port}"), "tlsPort": HTTPS_PORT,
+        "certificate": certificate_directory.join("self-signed.pem"), "privateKey": certificate_directory.join("self-signed.key"),
+    }});
+    fs::write(&config_path, config.to_string()).unwrap();
+    let (mut name_server, mut authority) = (Command::new("pebble-challtestsrv"), Command::new("pebble"));
+    let [dns_address, management_address] = [21453, 21455].map(|port| format!("{ip_address}:{port}"));
+    name_server.args(["-defaultIPv4", &ip_address, "-dns01", &dns_address, "-management", &management_address]);
+    name_server.args(["-defaultIPv6=", "-http01=", "-https01=", "-tlsalpn01="]);
+    authority.args(["-dnsserver", &dns_address, "-config"]).arg(config_path);
+    authority.envs([("PEBBLE_VA_NOSLEEP", "1"), ("PEBBLE_WFE_NONCEREJECT", "0")]);
+    let processes = [name_server, authority]
+        .map(|mut command| OwnedProcess(command.stdout(Stdio::null()).spawn().expect("install pebble")));
+    wait_until("Pebble listens", || {
+        TcpStream::connect(("127.0.0.1", port)).is_ok() && TcpStream::connect(&dns_address).is_ok()
+    });
+    processes
+}
+
+#[test]
+fn obtains_a_certificate_for_each_new_firm_and_keeps_it() {
+    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let url = format!("https://localhost:{port}/dir");
+    let mut host = TestHost::create(&["--acme-email", "host@example.com", "--acme-directory-url", &url]);
+    let certificate_directory = host.root.path().join("authority");
+    let mut command = build_command(&["host", "init", "--domain", "localhost", "--host-directory"]);
+    assert!(command.arg(&certificate_directory).output().unwrap().status.success());
+    let authority = start_authority(&host, port, &certificate_directory);
+    host.trusted_path = certificate_directory.join("self-signed.pem");
+    host.start();
+    let list_files = |path: &Path| Vec::from_iter(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
+    wait_until("the host has a certificate", || {
+        let directories =
+            list_files(&host.directory).into_iter().filter(|path| path.to_str().unwrap().contains("/acme-"));
+        let mut paths = directories.flat_map(|path| list_files(&path));
+        paths.find(|path| path.extension().unwrap() == "pem").map(|path| host.trusted_path = path).is_some()
+    });
+    host.add_firm("Mill");
+    assert_eq!(host.send_request("mill.", "GET /health", "", "").0, 200);
+    drop(authority);
+    host.start();
+    assert_eq!(["mill.", ""].map(|prefix| host.send_request(prefix, "GET /health", "", "").0), [200, 404]);
+}
