@@ -1,5 +1,7 @@
 //! A blocking client of a node's HTTP API.
 
+pub mod api;
+
 use std::io::{BufReader, Read};
 use std::path::Path;
 use std::time::Duration;
@@ -21,6 +23,11 @@ pub const EXPORT_NUMBER_HEADER: &str = "sinbrook-export-number";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a request waits for the node's next byte, unless [`Client::with_timeout`] says otherwise.
 pub const DEFAULT_TIMEOUT_SECONDS: u64 = 300;
+
+/// Returns the link that opens the page and signs in. Browsers do not send the fragment, so no log has the token.
+pub fn format_page_link(api_url: &str, token: &str) -> String {
+    format!("{api_url}/#token={token}")
+}
 
 /// Why a request has no result.
 #[derive(Debug, thiserror::Error)]

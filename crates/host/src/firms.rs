@@ -116,7 +116,7 @@ pub fn import_firm(
 }
 
 fn create_setup_link(directory: &HostDirectory, id: &str, data_directory: &Path) -> anyhow::Result<String> {
-    Ok(sinbrook_server::api::web::format_page_link(
+    Ok(sinbrook_client::format_page_link(
         &directory.settings.format_url(Some(id)),
         &Config::load(data_directory)?.api_token,
     ))

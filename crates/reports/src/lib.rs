@@ -9,6 +9,7 @@ pub mod attention;
 pub mod awaited;
 pub mod cleared;
 mod completeness;
+pub mod connection;
 mod currencies;
 mod cursor;
 mod database;

@@ -1,7 +1,5 @@
 //! The process of a node, with its HTTP API and web page.
 
 pub mod api;
-pub mod backup_schedule;
 pub mod hosted;
 pub mod process;
-mod recovery_events;

@@ -12,7 +12,6 @@ use futures_util::future::select;
 use sinbrook_engine::event_loop::{Engine, EngineError};
 use sinbrook_engine::invitation::Invitations;
 use sinbrook_engine::peer::{self, Endpoint, Relay};
-use sinbrook_engine::profile::announce_profile;
 use sinbrook_engine::settings_store::SettingsStore;
 use sinbrook_engine::transport::PeerTable;
 use sinbrook_formats::calendar::read_wall_clock;
@@ -21,6 +20,7 @@ use sinbrook_platform::files::{read_text_file, remove_temporary_files};
 use sinbrook_platform::scheduling::ThreadPriority;
 use sinbrook_platform::signals::{handle_file_size_signal, watch_isolation_signals, watch_stop_signals};
 use sinbrook_protocol::{Node, Signer};
+use sinbrook_service::Service;
 use sinbrook_service::recovery::build_recovery_options;
 use sinbrook_sqlite::temporary_files::set_temporary_directory;
 use sinbrook_store::config::{Config, ConfigError, IDENTITY_FILE_NAME, load_identity};
@@ -31,9 +31,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::api::{AppState, serve_api};
-use crate::backup_schedule::follow_backup_schedule;
 use crate::hosted::{HostChannel, Hosting, create_client_queue};
-use crate::recovery_events::follow_recovery;
 
 /// How long a new process waits for a killed one to release the data directory and the ports.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -186,20 +184,9 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: &RunOp
         engine: handle.clone(),
     };
     let endpoint = Arc::new(Endpoint::new(&identity, handle.clone(), invitations, config.relay.then(Relay::default)));
-    // An empty log may be a lost one, and a restored one may be old. Either can lack the latest profile.
-    let may_lack_entries = |node: &Node| {
-        node.is_restored() || node.iter_links().any(|link| node.get_trustline(link).record.state.head.entry_count == 0)
-    };
-    let must_catch_up = identity.get_signing_key() != public_key || handle.read_uncommitted(may_lack_entries).await;
-    tokio::spawn(announce_profile(handle.clone(), config.get_profile(), must_catch_up));
     tracing::info!(name = config.name, %public_key, api_url = config.get_api_url(), "the node is running");
-    let mut state = AppState::new(handle.clone(), config, data_directory, identity, endpoint.clone());
-    state.service.convert_transfers().await;
-    if let Some(directory) = &state.config.backup_directory {
-        tokio::spawn(follow_backup_schedule(state.clone(), data_directory.join(directory)));
-    }
-    tokio::spawn(follow_recovery(state.clone(), recovery_events));
-    tokio::spawn(endpoint.clone().resume_invitations());
+    let service = Service::start(config, data_directory, identity, endpoint.clone(), recovery_events).await;
+    let mut state = AppState::new(service.clone());
     tokio::spawn(endpoint.clone().dial_own_addresses());
     tokio::spawn(peer::run_dialer(dial_requests, endpoint.clone()));
     if options.is_supervised {
@@ -214,7 +201,7 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: &RunOp
     if let Some(host) = state.host.clone() {
         tokio::spawn(host.accept_connections(endpoint.clone(), client_sender));
     }
-    let stop_or_restart = select(Box::pin(stop_signal), Box::pin(state.restart_signal.clone().notified_owned()));
+    let stop_or_restart = select(Box::pin(stop_signal), Box::pin(service.wait_for_restart()));
     tokio::spawn(async move {
         // The lifts drain beside the requests, so that the two timeouts do not add up.
         let (stop_sender, stop_notice) = oneshot::channel();

@@ -7,9 +7,9 @@ use sinbrook_protocol::ledger::Source;
 use sinbrook_protocol::{LinkId, Node, TrustlineId};
 use sinbrook_reconciliation::payments::{AccountView, FirmView};
 
+use super::Service;
 use super::requests::DocumentRequest;
 use super::sources::has_default_source;
-use super::{Service, ServiceError};
 
 impl Service {
     /// Returns the firm's own settings.
@@ -72,6 +72,6 @@ impl Service {
             let links = ids.into_iter().filter_map(|id| node.find_link(id));
             links.filter(|link| has_default_source(node, *link)).map(|link| Ok((link, document.clone()))).collect()
         };
-        self.submit_documents::<_, ServiceError>(list_documents).await;
+        self.submit_documents(list_documents).await;
     }
 }

@@ -52,6 +52,9 @@ impl Service {
         BankOptions { account, posted_through, from }: BankOptions,
         is_preview: bool,
     ) -> Result<Vec<BankReport>, ServiceError> {
+        if !is_preview {
+            self.confirm_layouts(&statements).await?;
+        }
         statements.iter_mut().for_each(|statement| statement.set_default_account(account.as_deref().unwrap_or("")));
         let guard = self.start_plan().await;
         let (firm, views, data_directory) =
@@ -104,6 +107,17 @@ impl Service {
         Ok(reports)
     }
 
+    /// Fails if the layout of one of `statements` needs confirmation, and otherwise remembers the confirmed ones.
+    async fn confirm_layouts(&self, statements: &[BankStatement]) -> Result<(), ServiceError> {
+        statements.iter().try_for_each(|statement| statement.column_layout.check_confirmed())?;
+        let confirmations = Vec::from_iter(statements.iter().flat_map(|item| item.column_layout.confirmation.clone()));
+        let remember_layouts = move |local_settings: &mut LocalSettings| {
+            local_settings.confirmed_layouts.extend(confirmations);
+            Ok(())
+        };
+        self.local_settings.update(remember_layouts).await
+    }
+
     /// States on every trustline that all payments, credit notes and cancellations up to `day` are typed.
     pub async fn post_day(self: &Arc<Self>, day: Date) -> Result<PostedDay, ServiceError> {
         let (guard, firm) = (self.start_plan().await, self.get_firm_view());
@@ -152,7 +166,7 @@ impl Service {
 
 fn apply_result(outcome: &mut RowOutcome, effect: &mut BankEffect, result: Result<DocumentState, ServiceError>) {
     match (result, outcome.state) {
-        (Err(error), _) => outcome.set_error(RowError::new(error.code.get_name(), error.message)),
+        (Err(error), _) => outcome.set_error(RowError::new(&error.code.get_name(), error.message)),
         (Ok(DocumentState::AlreadySaved), _) => {
             outcome.set_state(ImportState::AlreadySaved, "the trustline has it, or the source has its day".into());
             *effect = BankEffect::None;

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use sinbrook_client::api::{Receipt, RequestEffect};
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
 use sinbrook_protocol::{LinkId, Node, TrustlineId};
 use sinbrook_reconciliation::payments::{Account, AccountView, FirmView, PaymentError, Transfer, TypedPlan};
 use sinbrook_store::database::Reader;
 
 use super::requests::DocumentRequest;
-use super::{PlanGuard, Receipt, RequestEffect, Service, ServiceError};
+use super::{PlanGuard, Service, ServiceError};
 
 /// The plan of one request, and the transfer that it records.
 pub(super) struct PlannedRequest {
@@ -65,11 +66,11 @@ impl Service {
     }
 
     /// Issues what follows from the `receipts` of all documents of `plans`, and returns one receipt for each request.
-    pub(super) async fn finish_plans<E>(
+    pub(super) async fn finish_plans(
         &self,
         plans: Plans,
-        mut receipts: Vec<Result<Receipt, E>>,
-    ) -> Result<Vec<Result<Receipt, E>>, ServiceError> {
+        mut receipts: Vec<Result<Receipt, ServiceError>>,
+    ) -> Result<Vec<Result<Receipt, ServiceError>>, ServiceError> {
         let (mut dismissals, mut recorded_transfers) = (Vec::new(), Vec::new());
         for (index, planned) in plans {
             let Ok(PlannedRequest { plan, transfer, link, trustline_id }) = planned else { continue };
@@ -92,7 +93,7 @@ impl Service {
             recorded_transfers.extend(transfer.map(|transfer| (transfer.trustline_id != trustline_id, transfer)));
         }
         if !dismissals.is_empty() {
-            self.submit_documents::<_, ServiceError>(|_| dismissals).await;
+            self.submit_documents(|_| dismissals).await;
         }
         self.finish_transfers(recorded_transfers).await?;
         Ok(receipts)

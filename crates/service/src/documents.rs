@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sinbrook_formats::calendar::to_protocol_date;
+use sinbrook_client::api::{Receipt, SaveState};
 use sinbrook_protocol::ledger::{
     Document, DocumentBody, HoldReason, MAX_NAMED_INVOICES, ReleaseTarget, Submission, SubmitOptions,
 };
@@ -10,8 +10,9 @@ use sinbrook_protocol::{Amount, Node, TrustlineId};
 use sinbrook_reconciliation::payments::TypedPlan;
 use sinbrook_reports::Direction;
 
-use super::requests::{DocumentRequest, HoldRequest, InvoiceRequest};
-use super::{ErrorCode, Receipt, SaveState, Service, ServiceError};
+use super::requests::{DocumentRequest, HoldRequest};
+use super::{ErrorCode, Service, ServiceError};
+use crate::links::find_body_link;
 
 impl DocumentRequest {
     pub(super) fn get_trustline_id(&self) -> TrustlineId {
@@ -59,13 +60,6 @@ impl DocumentRequest {
     }
 }
 
-impl From<InvoiceRequest> for Document {
-    fn from(InvoiceRequest { number, amount, issue_date, due_date, .. }: InvoiceRequest) -> Self {
-        let [issue_date, due_date] = [issue_date, due_date].map(|date| date.map(to_protocol_date));
-        Self { number: number.trim().into(), body: DocumentBody::Invoice { amount, issue_date, due_date } }
-    }
-}
-
 /// Returns a dispute or an announcement, according to `reason`. The core fills in its defaults.
 fn build_hold(hold: HoldRequest, reason: HoldReason) -> Result<Submission, ServiceError> {
     let options = SubmitOptions {
@@ -85,14 +79,19 @@ fn build_hold(hold: HoldRequest, reason: HoldReason) -> Result<Submission, Servi
 }
 
 impl Service {
+    /// Issues one `request`, as [`Self::issue_documents`] does.
+    pub async fn issue_document(&self, request: DocumentRequest, raises_limit: bool) -> Result<Receipt, ServiceError> {
+        self.issue_documents(vec![Ok(request)], raises_limit).await?.remove(0)
+    }
+
     /// Issues `requests` in order on each trustline, and returns one result for each. An `Err` item is passed through.
     ///
     /// With `raises_limit`, a document that would make this firm owe more than its `accepted_limit` raises that limit.
-    pub async fn issue_documents<E: From<ServiceError> + Send + 'static>(
+    pub async fn issue_documents(
         &self,
-        requests: Vec<Result<DocumentRequest, E>>,
+        requests: Vec<Result<DocumentRequest, ServiceError>>,
         raises_limit: bool,
-    ) -> Result<Vec<Result<Receipt, E>>, ServiceError> {
+    ) -> Result<Vec<Result<Receipt, ServiceError>>, ServiceError> {
         let is_credit = |request: &&_| matches!(request, DocumentRequest::CreditNote(_) | DocumentRequest::Payment(_));
         let credits = requests.iter().flatten().filter(|request| raises_limit && is_credit(request));
         let credited_ids: BTreeSet<_> = credits.map(DocumentRequest::get_trustline_id).collect();
@@ -108,16 +107,16 @@ impl Service {
         Ok(receipts)
     }
 
-    async fn submit_requests<E: From<ServiceError> + Send + 'static>(
+    async fn submit_requests(
         &self,
-        requests: Vec<Result<DocumentRequest, E>>,
+        requests: Vec<Result<DocumentRequest, ServiceError>>,
         raises_limit: bool,
-    ) -> Result<Vec<Result<Receipt, E>>, ServiceError> {
+    ) -> Result<Vec<Result<Receipt, ServiceError>>, ServiceError> {
         let valid =
             Vec::from_iter(requests.iter().enumerate().filter_map(|(index, item)| Some((index, item.as_ref().ok()?))));
         self.adopt_source(&valid).await;
         let (plans, guard) = self.plan_requests(valid, raises_limit).await?;
-        let (mut documents, links) = (BTreeMap::new(), self.links);
+        let mut documents = BTreeMap::new();
         for (index, planned) in &plans {
             documents.insert(*index, planned.as_ref().map(|planned| planned.plan.clone()).map_err(Clone::clone));
         }
@@ -126,7 +125,7 @@ impl Service {
             let mut items = Vec::new();
             for (index, request) in requests.into_iter().enumerate() {
                 let item = request.and_then(|request| {
-                    let link = links.find_body_link(node, request.get_trustline_id())?;
+                    let link = find_body_link(node, request.get_trustline_id())?;
                     let Submission { document, options } = match documents.remove(&index).transpose()? {
                         Some(TypedPlan { leading, document }) => {
                             items.extend(leading.map(|document| Ok((link, document.into()))));

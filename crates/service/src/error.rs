@@ -1,23 +1,34 @@
 //! Why an operation of the service fails.
 
-use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+use heck::ToSnakeCase;
+use sinbrook_client::api::{ClosedBy, ErrorDetail};
+use sinbrook_engine::invitation::InvitationError;
+use sinbrook_formats::import::ImportError;
 use sinbrook_protocol::ledger::Rejection;
 use sinbrook_protocol::node::{SubmitError, TrustlineView};
 use sinbrook_reconciliation::payments::PaymentError;
+use sinbrook_reports::ReportError;
 use sinbrook_store::config::ConfigError;
 use sinbrook_store::database::StoreError;
-use utoipa::ToSchema;
 
 /// The class of a [`ServiceError`]. `docs/api.md` describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the variants are the codes of docs/api.md")]
 pub enum ErrorCode {
+    AlreadySent,
+    BadRequest,
     CatchingUp,
     Conflict,
+    CursorExpired,
     HoldEnded,
     Internal,
     Invalid,
+    InvitationRefused,
+    NeedsAttestation,
     NeedsConfirmation,
+    NotFinal,
     NotFound,
     NotOpen,
     OutboxFull,
@@ -25,28 +36,18 @@ pub enum ErrorCode {
     OverOwnLimit,
     Overloaded,
     PossibleDuplicate,
+    TooLarge,
+    UnconfirmedLayout,
+    UnconfirmedSide,
+    UnexportedSetOffs,
     UnknownTrustline,
+    Unreachable,
 }
 
 impl ErrorCode {
     /// Returns the stable identifier that clients see.
-    pub fn get_name(self) -> &'static str {
-        match self {
-            Self::CatchingUp => "catching_up",
-            Self::Conflict => "conflict",
-            Self::HoldEnded => "hold_ended",
-            Self::Internal => "internal",
-            Self::Invalid => "invalid",
-            Self::NeedsConfirmation => "needs_confirmation",
-            Self::NotFound => "not_found",
-            Self::NotOpen => "not_open",
-            Self::OutboxFull => "outbox_full",
-            Self::OverLimit => "over_limit",
-            Self::OverOwnLimit => "over_own_limit",
-            Self::Overloaded => "overloaded",
-            Self::PossibleDuplicate => "possible_duplicate",
-            Self::UnknownTrustline => "unknown_trustline",
-        }
+    pub fn get_name(self) -> String {
+        format!("{self:?}").to_snake_case()
     }
 }
 
@@ -58,12 +59,30 @@ pub struct ServiceError {
     pub code: ErrorCode,
     /// The cause, for people.
     pub message: String,
+    /// The values that the message names, for programs.
+    pub parameters: BTreeMap<String, String>,
 }
 
 impl ServiceError {
     /// Returns an error of any class.
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
-        Self { code, message: message.to_string() }
+        Self { code, message: message.to_string(), parameters: BTreeMap::new() }
+    }
+
+    /// Adds the parameter `name`.
+    pub fn with_parameter(mut self, name: &str, value: impl ToString) -> Self {
+        self.parameters.insert(name.into(), value.to_string());
+        self
+    }
+
+    /// The request names nothing.
+    pub fn not_found(message: impl ToString) -> Self {
+        Self::new(ErrorCode::NotFound, message)
+    }
+
+    /// The request cannot be parsed.
+    pub fn bad_request(message: impl ToString) -> Self {
+        Self::new(ErrorCode::BadRequest, message)
     }
 
     /// A field is missing or out of range.
@@ -76,6 +95,55 @@ impl ServiceError {
         let error = Self::new(ErrorCode::Internal, message);
         tracing::error!("a request failed: {error}");
         error
+    }
+}
+
+impl From<ServiceError> for ErrorDetail {
+    fn from(ServiceError { code, message, parameters }: ServiceError) -> Self {
+        Self { code: code.get_name(), message, parameters }
+    }
+}
+
+impl From<ImportError> for ServiceError {
+    fn from(error: ImportError) -> Self {
+        let code = match error {
+            ImportError::TooLarge => ErrorCode::TooLarge,
+            ImportError::UnconfirmedLayout(_) => ErrorCode::UnconfirmedLayout,
+            ImportError::UnconfirmedSide(_) => ErrorCode::UnconfirmedSide,
+            ImportError::MissingAttestation(..) => ErrorCode::NeedsAttestation,
+            ImportError::Concerns(..) => ErrorCode::NeedsConfirmation,
+            ImportError::Ledger(_) => return Self::internal(error),
+            _ => ErrorCode::Invalid,
+        };
+        Self::new(code, error)
+    }
+}
+
+impl From<ReportError> for ServiceError {
+    fn from(error: ReportError) -> Self {
+        let code = match error {
+            ReportError::Invalid(_) | ReportError::Overflow => ErrorCode::BadRequest,
+            ReportError::NotFinal(_) | ReportError::LateEntries { .. } => ErrorCode::NotFinal,
+            ReportError::UnexportedSetOffs { .. } => ErrorCode::UnexportedSetOffs,
+            ReportError::UnknownTrustline(_) | ReportError::UnknownDocument(_) => ErrorCode::NotFound,
+            ReportError::CursorExpired => ErrorCode::CursorExpired,
+            ReportError::NotSigned(_) | ReportError::Stale { .. } | ReportError::Recovering => ErrorCode::CatchingUp,
+            _ => return Self::internal(error),
+        };
+        Self::new(code, error)
+    }
+}
+
+impl From<InvitationError> for ServiceError {
+    fn from(error: InvitationError) -> Self {
+        let code = match error {
+            InvitationError::Invalid(_) => ErrorCode::Invalid,
+            InvitationError::Refused(_) | InvitationError::Used => ErrorCode::InvitationRefused,
+            InvitationError::CodeInUse { .. } => ErrorCode::Conflict,
+            InvitationError::Unreachable(_) => ErrorCode::Unreachable,
+            InvitationError::LocalSettings(cause) => return cause.into(),
+        };
+        Self::new(code, error)
     }
 }
 
@@ -123,32 +191,24 @@ impl From<ConfigError> for ServiceError {
     }
 }
 
-/// The firms that have closed their side of a trustline.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-#[expect(missing_docs, reason = "the variants name the firms")]
-pub enum ClosedBy {
-    ThisFirm,
-    OtherFirm,
-    BothFirms,
-}
-
-impl ClosedBy {
-    /// Returns `None` if neither firm has closed the trustline of `view`.
-    pub fn from_view(view: &TrustlineView<'_>) -> Option<Self> {
-        let peer = &view.record.state.parties[view.side.get_opposite()];
-        match (view.is_side_closed(), peer.has_opened() && !peer.is_open) {
-            (true, true) => Some(Self::BothFirms),
-            (true, false) => Some(Self::ThisFirm),
-            (false, is_peer_closed) => is_peer_closed.then_some(Self::OtherFirm),
-        }
+/// Returns `None` if neither firm has closed the trustline of `view`.
+pub(crate) fn find_closing_firms(view: &TrustlineView<'_>) -> Option<ClosedBy> {
+    let peer = &view.record.state.parties[view.side.get_opposite()];
+    match (view.is_side_closed(), peer.has_opened() && !peer.is_open) {
+        (true, true) => Some(ClosedBy::BothFirms),
+        (true, false) => Some(ClosedBy::ThisFirm),
+        (false, is_peer_closed) => is_peer_closed.then_some(ClosedBy::OtherFirm),
     }
 }
 
 /// Returns the error for a refusal on `trustline`. One that is over a limit says who must raise which. With
 /// `has_raised_limit`, the request has raised this firm's `accepted_limit` by an entry that may be unconfirmed.
-pub fn explain_refusal(trustline: &TrustlineView<'_>, error: SubmitError, has_raised_limit: bool) -> ServiceError {
-    if let (SubmitError::Rejected(Rejection::NotOpen), Some(closed_by)) = (&error, ClosedBy::from_view(trustline)) {
+pub(crate) fn explain_refusal(
+    trustline: &TrustlineView<'_>,
+    error: SubmitError,
+    has_raised_limit: bool,
+) -> ServiceError {
+    if let (SubmitError::Rejected(Rejection::NotOpen), Some(closed_by)) = (&error, find_closing_firms(trustline)) {
         let mut error = ServiceError::from(error);
         error.message += match closed_by {
             ClosedBy::ThisFirm => ": this firm has closed it",

@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use sinbrook_formats::calendar::read_wall_clock;
-use sinbrook_formats::import::{ImportError, ParsedFile, RowError};
+use sinbrook_formats::import::{ConfirmedLayouts, FormatOptions, ParsedFile, RowError};
 use sinbrook_protocol::node::DocumentState;
 use sinbrook_reconciliation::import::{DocumentResult, ImportContext, ImportOptions, ImportReport, plan_import};
 use sinbrook_reports::exports::BookedExports;
@@ -32,20 +32,31 @@ impl Service {
         self.run_blocking(|| FILE_RUNTIME.spawn_blocking(task)).await?.await.map_err(ServiceError::internal)
     }
 
+    /// Returns the layouts of CSV files that the owner has confirmed.
+    pub fn get_confirmed_layouts(&self) -> ConfirmedLayouts {
+        self.local_settings.get().confirmed_layouts.clone()
+    }
+
+    /// Returns `format` with what the node knows: the confirmed layouts, its currency and its name.
+    pub fn complete_format(&self, format: FormatOptions) -> FormatOptions {
+        let (default_currency, own_name) = (Some(self.config.currency.clone()), self.config.name.clone());
+        FormatOptions { confirmed_layouts: self.get_confirmed_layouts(), default_currency, own_name, ..format }
+    }
+
     /// Imports `files` as one, or with `is_preview` only says what that would do. Returns the report of each.
     ///
     /// The documents are submitted to the end even if the caller stops waiting.
-    pub async fn import_files<E: From<ServiceError> + From<ImportError> + Send + 'static>(
+    pub async fn import_files(
         self: &Arc<Self>,
         files: Vec<ParsedFile>,
         options: ImportOptions,
         is_preview: bool,
-    ) -> Result<Vec<ImportReport>, E> {
+    ) -> Result<Vec<ImportReport>, ServiceError> {
         let guard = self.start_plan().await;
-        let context = self.read_import_context::<E>(&options).await?;
+        let context = self.read_import_context(&options).await?;
         let (old_source, has_answer) = (context.firm.source, options.collected_customers.is_some());
         let data_directory = self.data_directory.clone();
-        let build_plan = move || -> Result<_, E> {
+        let build_plan = move || -> Result<_, ServiceError> {
             let ledger = Reader::open(&data_directory).map_err(ServiceError::from)?;
             let mut plan = plan_import(&context, &ledger, files, &options)?;
             if !is_preview {
@@ -58,7 +69,7 @@ impl Service {
         self.engine.flush().await;
         let (mut plan, confirmations) = self.run_file_task(build_plan).await??;
         if is_preview {
-            return Ok(self.run_file_task(move || plan.into_reports(&[])).await?);
+            return self.run_file_task(move || plan.into_reports(&[])).await;
         }
         let (service, source) = (self.clone(), plan.summary.source);
         let post_plan = async move {
@@ -76,13 +87,10 @@ impl Service {
             let results = results.into_iter().map(convert_result);
             service.run_file_task(move || plan.into_reports(&Vec::from_iter(results))).await
         };
-        Ok(tokio::spawn(post_plan).await.map_err(ServiceError::internal)??)
+        tokio::spawn(post_plan).await.map_err(ServiceError::internal)?
     }
 
-    async fn read_import_context<E: From<ServiceError> + From<ImportError>>(
-        self: &Arc<Self>,
-        options: &ImportOptions,
-    ) -> Result<ImportContext, E> {
+    async fn read_import_context(self: &Arc<Self>, options: &ImportOptions) -> Result<ImportContext, ServiceError> {
         let has_chosen_source = self.get_source().await?.is_chosen;
         let accounts = self.read_accounts().await;
         let (mut booked_export, mut booked_sequences) = Default::default();
@@ -110,5 +118,5 @@ impl Service {
 }
 
 fn convert_result(result: Result<DocumentState, ServiceError>) -> DocumentResult {
-    result.map_err(|error| RowError::new(error.code.get_name(), error.message))
+    result.map_err(|error| RowError::new(&error.code.get_name(), error.message))
 }

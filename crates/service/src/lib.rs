@@ -1,52 +1,94 @@
-//! What one firm can do, whatever the interface. Every document reaches the engine through [`Service`].
+//! What one firm can do, whatever the interface. Every query and every command is a method of [`Service`].
 //!
-//! | Input | Path |
+//! | Input | Path to the engine |
 //! |---|---|
 //! | Typed documents, alone or in a batch | [`Service::issue_documents`] |
 //! | A file | [`Service::start_plan`], [`Service::read_accounts`], a pure planner, [`Service::submit_plan`] |
-//! | A change that is derived from the node's state | [`Service::submit_documents`] |
+//! | A change of terms | `submit_changes`, which derives its document from the node's state |
+//! | A local setting | The settings store, and then the engine |
 //!
-//! Nothing here depends on HTTP, and the engine never calls back.
+//! A caller runs each command to its end. Nothing here depends on HTTP, and the engine never calls back.
 
+mod account_codes;
 mod accounts;
+mod addresses;
+mod backups;
 mod bank;
-pub mod books;
+mod books;
+mod changes;
+mod clearing;
+mod clearing_state;
 mod credits;
 mod documents;
+mod downloads;
 mod error;
+mod exports;
 mod imports;
+mod invitations;
+mod keys;
 mod links;
+mod outbox;
 pub mod own_key;
+mod page;
 mod receipt;
 pub mod recover;
 pub mod recovery;
+mod reports;
 pub mod requests;
+mod reservations;
 mod set_off_exports;
 pub mod signed_total;
 mod sources;
+mod splits;
+mod spool;
+mod status;
 mod submission;
+mod terms;
 mod transfers;
+mod trustlines;
 
 use std::path::Path;
 use std::sync::Arc;
 
-pub use bank::{BankOptions, PostedDay};
-pub use error::{ClosedBy, ErrorCode, ServiceError, explain_refusal};
-pub use links::LinkFinder;
-pub use receipt::{QueueReason, Receipt, RequestEffect, SaveState};
-use sinbrook_engine::event_loop::EngineHandle;
+use sinbrook_client::api::BackupStatus;
+use sinbrook_engine::event_loop::{EngineHandle, RecoveryEvent};
 use sinbrook_engine::peer::Endpoint;
+use sinbrook_engine::profile::announce_profile;
 use sinbrook_engine::settings_store::SettingsStore;
 use sinbrook_platform::descriptors::get_file_task_count;
-pub use sinbrook_reconciliation::payments::AccountView;
+use sinbrook_protocol::{Identity, Node, Signer};
+use sinbrook_store::clearing::ClearingSchedule;
 use sinbrook_store::config::Config;
 use sinbrook_store::database::Reader;
-pub use sources::{ExclusionRequest, SourceRequest, SourceStatus};
-pub use submission::PlanGuard;
-use tokio::sync::{Mutex, Semaphore};
-pub use transfers::{ResolutionRequest, TransferFilter};
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::{Mutex, Semaphore, watch};
 
 use crate::books::ReportDatabase;
+
+pub use account_codes::AccountResult;
+pub use bank::{BankOptions, PostedDay};
+pub use changes::FeedPage;
+pub use clearing::ClearingChange;
+pub use clearing_state::find_state;
+pub use downloads::{Download, DownloadFile, ProvisionalQuery, StaleQuery};
+pub use error::{ErrorCode, ServiceError};
+pub use exports::{ExportQuery, StatementQuery};
+pub use invitations::{
+    AcceptReceipt, AcceptRequest, InvitationFilter, InvitationItem, InvitationPreview, InvitationRequest,
+};
+pub use keys::KeyApproval;
+pub use outbox::{DocumentFilter, QueuedDocument, RefusedDocument};
+pub use page::PageQuery;
+pub use reports::CheckedPage;
+pub use reservations::ReservationItem;
+pub use sinbrook_reconciliation::payments::AccountView;
+pub use sources::{ExclusionRequest, SourceRequest, SourceStatus};
+pub use splits::SplitItem;
+pub use spool::CHUNK_BYTES;
+pub use submission::PlanGuard;
+pub use terms::{LimitChange, TrustlineSetOffChange};
+pub use transfers::{ResolutionRequest, TransferFilter};
+pub use trustlines::TrustlineFilter;
 
 /// Each query or parse of a file takes a thread, for which the allocator reserves 64 MiB of address space.
 const MAX_BLOCKING_TASKS: usize = 4;
@@ -59,34 +101,64 @@ pub struct Service {
     local_settings: Arc<SettingsStore>,
     books: Arc<ReportDatabase>,
     endpoint: Arc<Endpoint>,
-    links: LinkFinder,
+    identity: Identity,
+    /// The current clearing switch and hours.
+    clearing: watch::Sender<ClearingSchedule>,
+    /// The state of the daily backups, if the node writes them.
+    backup_status: watch::Sender<Option<BackupStatus>>,
+    must_restart: watch::Sender<bool>,
     plan_lock: Arc<Mutex<()>>,
     blocking_tasks: Arc<Semaphore>,
 }
 
 impl Service {
-    /// Starts the service of a running node.
-    pub fn new(
-        engine: EngineHandle,
-        config: Arc<Config>,
-        data_directory: Arc<Path>,
-        books: Arc<ReportDatabase>,
+    /// Starts the service of a running node, with its background tasks.
+    pub async fn start(
+        config: Config,
+        data_directory: &Path,
+        identity: Identity,
         endpoint: Arc<Endpoint>,
-        links: LinkFinder,
+        recovery_events: UnboundedReceiver<RecoveryEvent>,
     ) -> Arc<Self> {
+        let (engine, local_settings) =
+            (endpoint.invitations.engine.clone(), endpoint.invitations.local_settings.clone());
+        // An empty log may be a lost one, and a restored one may be old. Either can lack the latest profile.
+        let may_lack_entries = |node: &Node| {
+            node.is_restored()
+                || node.iter_links().any(|link| node.get_trustline(link).record.state.head.entry_count == 0)
+        };
+        let public_key = identity.get_public_key();
+        let must_catch_up = identity.get_signing_key() != public_key || engine.read_uncommitted(may_lack_entries).await;
+        tokio::spawn(announce_profile(engine.clone(), config.get_profile(), must_catch_up));
+        let (clearing, schedule) = watch::channel(config.get_clearing_schedule(&local_settings.get()));
+        tokio::spawn(clearing::follow_schedule(engine.clone(), schedule));
         let service = Arc::new(Self {
+            books: ReportDatabase::new(data_directory, public_key, engine.clone(), local_settings.clone()),
             engine,
-            config,
-            data_directory,
-            local_settings: endpoint.invitations.local_settings.clone(),
-            books,
+            config: config.into(),
+            data_directory: data_directory.into(),
+            local_settings,
             endpoint,
-            links,
+            identity,
+            clearing,
+            backup_status: watch::Sender::new(None),
+            must_restart: watch::Sender::new(false),
             plan_lock: Arc::default(),
             blocking_tasks: Arc::new(Semaphore::new(MAX_BLOCKING_TASKS.min(get_file_task_count() / 2))),
         });
         service.follow_source();
+        service.convert_transfers().await;
+        if let Some(directory) = &service.config.backup_directory {
+            tokio::spawn(service.clone().follow_backup_schedule(data_directory.join(directory)));
+        }
+        tokio::spawn(service.clone().follow_recovery(recovery_events));
+        tokio::spawn(service.endpoint.clone().resume_invitations());
         service
+    }
+
+    /// Returns the settings of `config.toml` at the start.
+    pub fn get_config(&self) -> &Arc<Config> {
+        &self.config
     }
 
     /// Runs `task` on another thread, once fewer than [`MAX_BLOCKING_TASKS`] others are running.
@@ -103,12 +175,12 @@ impl Service {
     }
 
     /// Runs `query` on another thread, against a ledger that has everything that the node shows now.
-    pub async fn read_ledger<T: Send + 'static, E: From<ServiceError> + Send + 'static>(
+    async fn read_ledger<T: Send + 'static>(
         &self,
-        query: impl FnOnce(&Reader) -> Result<T, E> + Send + 'static,
-    ) -> Result<T, E> {
+        query: impl FnOnce(&Reader) -> Result<T, ServiceError> + Send + 'static,
+    ) -> Result<T, ServiceError> {
         self.engine.flush().await;
         let data_directory = self.data_directory.clone();
-        self.run_blocking(move || query(&Reader::open(&data_directory).map_err(ServiceError::from)?)).await?
+        self.run_blocking(move || query(&Reader::open(&data_directory)?)).await?
     }
 }

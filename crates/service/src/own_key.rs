@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use serde::{Deserialize, Serialize};
+use sinbrook_client::api::NewKey;
 use sinbrook_engine::settings_store::SettingsWriter;
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_platform::files::{StagedFile, attach_path, read_text_file, write_private_file};
@@ -15,26 +15,6 @@ use sinbrook_store::config::{
 use sinbrook_store::database::{self, LEDGER_FILE_NAME, Store, StoreError, has_node_data};
 use sinbrook_store::local_settings::LocalSettings;
 use sinbrook_store::phrase::RecoveryPhrase;
-use utoipa::ToSchema;
-
-/// A firm's secrets after a replacement.
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
-pub struct NewKey {
-    /// The firm's first key, which still identifies it.
-    #[schema(value_type = String)]
-    pub public_key: PublicKey,
-    /// The key that each trading partner must approve.
-    #[schema(value_type = String)]
-    pub signing_key: PublicKey,
-    /// The new recovery phrase. Only backups from before the replacement need the previous one.
-    #[serde(default)]
-    #[schema(required)]
-    pub recovery_phrase: String,
-    /// The new bearer token for every request.
-    pub api_token: String,
-    /// The new bearer token for `GET` requests.
-    pub read_only_api_token: String,
-}
 
 /// Replaces the key of the stopped node in `data_directory`. `lost_key` is the first key of a firm that has lost any
 /// of its keys. Only a new directory can belong to another firm so far.

@@ -1,125 +1,25 @@
 //! The answer to an accepted document, which tells a new one from a repeat and from one without effect.
 
-use serde::{Deserialize, Serialize};
-use sinbrook_engine::event_loop::{SubmitResult, Timing};
+use sinbrook_client::api::{QueueReason, Receipt, RequestEffect, SaveState};
+use sinbrook_engine::event_loop::SubmitResult;
 use sinbrook_formats::calendar::to_timestamp;
 use sinbrook_protocol::ledger::{Document, DocumentKind, Rejection, WaitReason};
 use sinbrook_protocol::node::{DocumentState, SubmitError, TrustlineView};
 use sinbrook_protocol::{Amount, LinkId, Node};
-use utoipa::ToSchema;
 
-use super::{ErrorCode, ServiceError, explain_refusal};
+use super::{ErrorCode, ServiceError};
+use crate::error::explain_refusal;
 
-/// How far an accepted document has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum SaveState {
-    /// Both ends have written it durably.
-    Saved,
-    /// It is in this node's durable outbox, and is sent when the peer answers.
-    Queued,
-}
-
-/// What a request has changed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum RequestEffect {
-    /// It has saved or queued the document.
-    New,
-    /// Nothing: an earlier request saved or queued the same document.
-    Repeat,
-    /// Nothing: the trustline is as requested already, so no entry was written.
-    NoEffect,
-}
-
-/// What a queued document waits for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum QueueReason {
-    /// A connection to the peer.
-    PeerOffline,
-    /// The end of a lift that has reserved the same debt.
-    Reservation,
-    /// The peer's side of the trustline to open.
-    PeerNotOpen,
-    /// The answer of the connected peer.
-    NoAnswer,
-    /// The owner's confirmation of the restored backup that has it.
-    Restored,
-    /// The approval of a new key of the peer, or the end of the block of its key.
-    KeyBlocked,
-    /// An upgrade of the peer, whose release cannot read this kind of document.
-    PeerUpgrade,
-}
-
-/// The result of an accepted document.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Receipt {
-    /// How far the document has come.
-    pub state: SaveState,
-    /// What the request has changed.
-    pub effect: RequestEffect,
-    /// When the document that this one repeats was booked.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, format = DateTime)]
-    pub recorded_at: Option<jiff::Timestamp>,
-    /// What a queued document waits for.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub reason: Option<QueueReason>,
-    /// What a saved dispute or announcement holds. For a dispute it may be less than its `amount`.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>)]
-    pub held_amount: Option<Amount>,
-    /// The result for people, unless the document is simply new and saved.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub message: Option<String>,
-    /// The `Server-Timing` header.
-    #[serde(skip)]
-    pub timing: Option<Timing>,
-}
-
-impl QueueReason {
-    /// Describes `reason`, for which a document waits on `trustline`.
-    pub fn new(reason: WaitReason, trustline: &TrustlineView<'_>) -> Self {
-        match reason {
-            WaitReason::Confirmation => Self::Restored,
-            _ if trustline.is_blocked => Self::KeyBlocked,
-            WaitReason::Connection => Self::PeerOffline,
-            WaitReason::Reservation => Self::Reservation,
-            WaitReason::Opening => Self::PeerNotOpen,
-            WaitReason::Answer => Self::NoAnswer,
-            WaitReason::Upgrade => Self::PeerUpgrade,
-        }
-    }
-}
-
-impl From<DocumentState> for Receipt {
-    fn from(state: DocumentState) -> Self {
-        match state {
-            DocumentState::Saved => Self::new(SaveState::Saved, RequestEffect::New),
-            DocumentState::AlreadySaved => Self::new(SaveState::Saved, RequestEffect::Repeat),
-            DocumentState::Queued => Self::new(SaveState::Queued, RequestEffect::New),
-        }
-    }
-}
-
-impl Receipt {
-    fn new(state: SaveState, effect: RequestEffect) -> Self {
-        Self { state, effect, recorded_at: None, reason: None, held_amount: None, message: None, timing: None }
-    }
-
-    pub(super) fn get_document_state(&self) -> DocumentState {
-        match (self.state, self.effect) {
-            (SaveState::Queued, _) => DocumentState::Queued,
-            (SaveState::Saved, RequestEffect::New) => DocumentState::Saved,
-            (SaveState::Saved, _) => DocumentState::AlreadySaved,
-        }
-    }
-
-    /// Returns the receipt of a request that needed no entry, because of `cause`.
-    pub fn without_effect(cause: impl std::fmt::Display) -> Self {
-        let message = Some(format!("Nothing changed: {cause}."));
-        Self { message, ..Self::new(SaveState::Saved, RequestEffect::NoEffect) }
+/// Returns what a document of `trustline` waits for.
+pub(crate) fn find_queue_reason(reason: WaitReason, trustline: &TrustlineView<'_>) -> QueueReason {
+    match reason {
+        WaitReason::Confirmation => QueueReason::Restored,
+        _ if trustline.is_blocked => QueueReason::KeyBlocked,
+        WaitReason::Connection => QueueReason::PeerOffline,
+        WaitReason::Reservation => QueueReason::Reservation,
+        WaitReason::Opening => QueueReason::PeerNotOpen,
+        WaitReason::Answer => QueueReason::NoAnswer,
+        WaitReason::Upgrade => QueueReason::PeerUpgrade,
     }
 }
 
@@ -163,7 +63,7 @@ impl SubmittedDocument {
     fn describe_queued(&self, node: &Node) -> Receipt {
         let pending = node.find_pending_match(self.link, &self.document);
         let reason = pending.map_or(WaitReason::Answer, |pending| pending.reason);
-        let reason = QueueReason::new(reason, &node.get_trustline(self.link));
+        let reason = find_queue_reason(reason, &node.get_trustline(self.link));
         let event = match reason {
             QueueReason::PeerOffline => "the other firm's node is connected",
             QueueReason::Reservation => "a set-off that has reserved the same debt ends",

@@ -1,15 +1,28 @@
-//! What the node adds to the core's recovery record.
+//! The recovery record at the firm's partners, and the phrase that opens it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sinbrook_formats::calendar::read_wall_clock;
-use sinbrook_protocol::Node;
-use sinbrook_protocol::recovery::{MAX_HOLDER_COUNT, RecoveryOptions};
-use sinbrook_store::config::Config;
+use sinbrook_client::api::{Holder, Phrase, Recovery, RecoveryState};
+use sinbrook_engine::event_loop::RecoveryEvent;
+use sinbrook_engine::profile::announce_profile;
+use sinbrook_engine::settings_store::SettingsWriter;
+use sinbrook_formats::calendar::to_timestamp;
+use sinbrook_protocol::recovery::{HolderStatus, MAX_HOLDER_COUNT, RecoveryOptions};
+use sinbrook_protocol::{Node, Signer, TrustlineId};
+use sinbrook_store::config::{Config, ConfigError};
+use sinbrook_store::database::Reader;
+use sinbrook_store::local_settings::LocalSettings;
+use sinbrook_store::peer_list::PeerList;
+use sinbrook_store::phrase::RecoveryPhrase;
+use tokio::sync::mpsc::UnboundedReceiver;
 
-/// Running peers dial within a minute. This also covers one that is switched off overnight.
-const RECOVERY_DURATION: Duration = Duration::from_hours(24);
+use crate::links::build_peer_reference;
+use crate::{Service, ServiceError};
+
+const STORE_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The files of a data directory besides the ledger, as every partner stores them in the encrypted locator.
 #[derive(Serialize, Deserialize)]
@@ -28,7 +41,91 @@ pub fn build_recovery_options(config: &Config, key_text: String) -> RecoveryOpti
     RecoveryOptions { holder_count, bootstrap }
 }
 
-/// Returns whether a peer may still dial with a trustline that `node` has lost and no holder has returned.
-pub fn may_lack_trustlines(node: &Node) -> bool {
-    node.is_restored() || node.get_confirmed_at().is_some_and(|time| read_wall_clock() < time + RECOVERY_DURATION)
+impl Service {
+    /// Returns how far the firm could recover from the loss of its disk.
+    pub async fn get_recovery(&self) -> Recovery {
+        let (own_key, local_settings) = (self.identity.get_public_key(), self.local_settings.get());
+        let daily_backup = self.backup_status.borrow().clone();
+        let describe_recovery = move |node: &Node| {
+            let (status, (held_count, held_bytes)) = (node.get_recovery_status(), node.count_held_records());
+            let describe_holder = |holder: &HolderStatus| {
+                let link = node.find_link(TrustlineId::from_keys(own_key, holder.peer_key))?;
+                Some(Holder {
+                    peer: build_peer_reference(&node.get_trustline(link), &local_settings),
+                    stored_at: holder.stored_at.map(to_timestamp),
+                    current: holder.is_current,
+                    log_quota_used: holder.is_log_quota_used,
+                })
+            };
+            Recovery {
+                state: match (node.is_restored(), status.is_waiting) {
+                    (false, _) => RecoveryState::Running,
+                    (true, true) => RecoveryState::WaitingForHolders,
+                    (true, false) => RecoveryState::WaitingForOwner,
+                },
+                stored_at: status.holders.iter().filter_map(|holder| holder.stored_at).max().map(to_timestamp),
+                holders: status.holders.iter().filter_map(describe_holder).collect(),
+                recovered_until: status.recovered_until.map(to_timestamp),
+                needs_phrase: local_settings.needs_phrase,
+                daily_backup,
+                held_count,
+                held_bytes,
+            }
+        };
+        self.engine.read(describe_recovery).await
+    }
+
+    /// Returns once the connected holders have the whole record, or after [`STORE_TIMEOUT`].
+    pub async fn store_record(&self) -> Recovery {
+        self.engine.flush().await;
+        self.engine.upload_record(true, STORE_TIMEOUT).await;
+        self.get_recovery().await
+    }
+
+    /// Returns the recovery phrase, and records that the owner has it.
+    pub async fn read_phrase(&self) -> Result<Phrase, ServiceError> {
+        let data_directory = self.data_directory.clone();
+        // A key replacement refuses the change, so a replaced token never gets the new phrase.
+        let read_phrase = move |local_settings: &mut LocalSettings| {
+            local_settings.needs_phrase = false;
+            Ok(Phrase { recovery_phrase: RecoveryPhrase::load(&data_directory)?.to_string() })
+        };
+        self.local_settings.update(read_phrase).await
+    }
+
+    /// Acts on the engine's `events` until the node stops.
+    pub(crate) async fn follow_recovery(self: Arc<Self>, mut events: UnboundedReceiver<RecoveryEvent>) {
+        let mut profile_task: Option<tokio::task::JoinHandle<()>> = None;
+        while let Some(event) = events.recv().await {
+            if event == RecoveryEvent::SettingsRecovered {
+                // The node compares no log meanwhile, because the settings may forbid that.
+                while let Err(error) = self.reload_settings().await {
+                    tracing::warn!("cannot apply the settings of the recovery record: {error}");
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                self.engine.apply_restrictions(self.local_settings.clone()).await;
+                self.apply_schedule().await;
+                self.engine.update(Node::handle_settings_applied).await;
+                tokio::spawn(self.endpoint.clone().resume_invitations());
+            }
+            let task = tokio::spawn(announce_profile(self.engine.clone(), self.config.get_profile(), true));
+            profile_task.replace(task).inspect(|previous| previous.abort());
+        }
+    }
+
+    async fn reload_settings(&self) -> Result<(), ConfigError> {
+        let (data_directory, peers) = (self.data_directory.clone(), self.endpoint.peers.clone());
+        let reload = move |writer: &mut SettingsWriter| {
+            let read_settings = |reader: Reader| Ok((LocalSettings::read(&reader)?, PeerList::read(&reader)?));
+            let (local_settings, peer_list) =
+                Reader::open(&data_directory).and_then(read_settings).map_err(|error| ConfigError::Invalid {
+                    path: data_directory.to_path_buf(),
+                    message: error.to_string(),
+                })?;
+            writer.replace_settings(local_settings);
+            peers.merge_addresses(peer_list);
+            Ok(())
+        };
+        self.local_settings.run_exclusively(reload).await
+    }
 }

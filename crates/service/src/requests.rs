@@ -1,11 +1,12 @@
 //! The documents that a bookkeeper or an ERP enters.
 
-use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{Amount, TrustlineId};
-pub use sinbrook_reconciliation::payments::{CreditNoteRequest, PaymentDecision, PaymentRequest};
 use sinbrook_reports::Direction;
 use utoipa::ToSchema;
+
+pub use sinbrook_client::api::InvoiceRequest;
+pub use sinbrook_reconciliation::payments::{CreditNoteRequest, PaymentDecision, PaymentRequest};
 
 /// A document that this firm issues. Its kind and number identify it on a trustline, so a repeat is harmless.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -25,29 +26,6 @@ pub enum DocumentRequest {
     Release(ReleaseRequest),
     /// Approves the peer's held invoice with that number.
     Approval(ReleaseRequest),
-}
-
-/// An invoice that this firm issues as the creditor.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct InvoiceRequest {
-    /// The trustline with the debtor.
-    #[schema(value_type = String)]
-    pub trustline_id: TrustlineId,
-    /// Identifies the invoice on this trustline, so a repeat is harmless. Letter case, punctuation and leading zeros
-    /// do not count.
-    pub number: String,
-    /// The amount due.
-    #[schema(value_type = String, example = "1240.50")]
-    pub amount: Amount,
-    /// The date on the invoice.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, format = Date)]
-    pub issue_date: Option<Date>,
-    /// The date by which it is to be paid.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, format = Date)]
-    pub due_date: Option<Date>,
 }
 
 /// Names a hold to end.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
+use sinbrook_client::api::Receipt;
 use sinbrook_formats::calendar::{read_wall_clock, to_civil_date};
 use sinbrook_protocol::ledger::{
     CreditOrigin, Document, DocumentBody, DocumentKind, Exclusion, MAX_NAMED_INVOICES, Source,
@@ -16,7 +17,8 @@ use sinbrook_store::local_settings::LocalSettings;
 use utoipa::ToSchema;
 
 use super::transfers::{TransferFilter, TransferState};
-use super::{Receipt, Service, ServiceError};
+use super::{Service, ServiceError};
+use crate::links::find_body_link;
 
 /// The least time between two searches for trustlines that lack the firm's source.
 const SOURCE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -180,7 +182,7 @@ impl Service {
         &self,
         request: ExclusionRequest,
     ) -> Result<Vec<Result<Receipt, ServiceError>>, ServiceError> {
-        let (ExclusionRequest { trustline_id, invoices, excluded }, links) = (request, self.links);
+        let ExclusionRequest { trustline_id, invoices, excluded } = request;
         if !(1..=MAX_NAMED_INVOICES).contains(&invoices.len()) {
             return Err(ServiceError::invalid(format!(
                 "invoices has {} items, not 1 to {MAX_NAMED_INVOICES}",
@@ -188,7 +190,7 @@ impl Service {
             )));
         }
         let (link, prefix) = (
-            self.engine.read_uncommitted(move |node| links.find_body_link(node, trustline_id)).await?,
+            self.engine.read_uncommitted(move |node| find_body_link(node, trustline_id)).await?,
             format_unique_number("exclude"),
         );
         let build_documents = move |node: &Node| {

@@ -4,13 +4,14 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use sinbrook_client::api::Receipt;
 use sinbrook_protocol::ledger::{DocumentKind, Submission};
 use sinbrook_protocol::node::{DocumentState, SubmitError};
 use sinbrook_protocol::{LinkId, Node};
 use tokio::sync::{OwnedMutexGuard, oneshot};
 
 use super::receipt::SubmittedDocument;
-use super::{Receipt, Service, ServiceError};
+use super::{Service, ServiceError};
 
 /// The documents of a plan that enter the engine in one turn, which other invoices wait for. See `journal/import-speed.md`.
 const CHUNK_DOCUMENT_COUNTS: RangeInclusive<usize> = 32..=128;
@@ -25,10 +26,10 @@ pub struct PlanGuard(#[expect(dead_code, reason = "only its drop matters")] Owne
 impl Service {
     /// Issues the documents that `build` derives from the node, in order on each trustline and before anything else
     /// changes the node. Returns one result for each item of `build`.
-    pub async fn submit_documents<D: Into<Submission>, E: From<ServiceError> + Send + 'static>(
+    pub(crate) async fn submit_documents<D: Into<Submission>>(
         &self,
-        build: impl FnOnce(&Node) -> Vec<Result<(LinkId, D), E>> + Send + 'static,
-    ) -> Vec<Result<Receipt, E>> {
+        build: impl FnOnce(&Node) -> Vec<Result<(LinkId, D), ServiceError>> + Send + 'static,
+    ) -> Vec<Result<Receipt, ServiceError>> {
         let (sender, submitted) = oneshot::channel::<Vec<_>>();
         let list_submissions = move |node: &Node| {
             let mut submissions = Vec::new();
@@ -48,13 +49,14 @@ impl Service {
             && submitted.iter().flatten().all(|item| item.document.get_kind() != DocumentKind::Hold)
         {
             // The usual answer needs no further turn of the engine.
-            let receipt = Receipt { timing, ..DocumentState::Saved.into() };
+            let receipt =
+                Receipt { server_timing: timing.map(|timing| timing.to_string()), ..DocumentState::Saved.into() };
             return submitted.into_iter().map(|item| item.map(|_| receipt.clone())).collect();
         }
         let build_receipts = move |node: &Node| {
             let mut results = results.into_iter();
             let mut take_result = || results.next().expect("each document has a result");
-            submitted.into_iter().map(|item| Ok(item?.build_receipt(node, take_result())?)).collect()
+            submitted.into_iter().map(|item| item?.build_receipt(node, take_result())).collect()
         };
         self.engine.read_uncommitted(build_receipts).await
     }
@@ -96,7 +98,7 @@ impl Service {
                 chunk
             };
             tasks.push(tokio::spawn(async move {
-                let receipts = service.submit_documents::<D, ServiceError>(take_chunk).await;
+                let receipts = service.submit_documents(take_chunk).await;
                 Vec::from_iter(receipts.into_iter().map(|receipt| Ok(receipt?.get_document_state())))
             }));
             is_submitted.await.ok();

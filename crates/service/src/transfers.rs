@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Deserialize;
+use sinbrook_client::api::Receipt;
 use sinbrook_protocol::{Amount, TrustlineId};
 use sinbrook_reconciliation::payments::{ArchivedTransfer, PaymentRequest, Resolution, Transfer};
 use sinbrook_reports::Search;
@@ -13,7 +14,7 @@ use sinbrook_store::transfer_archive::{read_messages, read_unfinished_transfers}
 use utoipa::{IntoParams, ToSchema};
 
 use super::requests::{DocumentRequest, PaymentDecision};
-use super::{Receipt, Service, ServiceError};
+use super::{Service, ServiceError};
 
 /// How often the conversion looks for the trustlines that it waits for.
 const CONVERSION_INTERVAL: Duration = Duration::from_secs(1);
@@ -182,7 +183,7 @@ impl Service {
 
     /// Turns the open transfers of `transfers.sqlite` into questions. Those whose trustline is lost, or may lack their
     /// document, follow in the background once it has caught up.
-    pub async fn convert_transfers(self: &Arc<Self>) {
+    pub(crate) async fn convert_transfers(self: &Arc<Self>) {
         let data_directory = self.data_directory.clone();
         let transfers =
             self.run_blocking(move || read_unfinished_transfers(&data_directory).map_err(ServiceError::internal));

@@ -13,9 +13,9 @@ use jiff::civil::Date;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use sinbrook_client::Client;
+use sinbrook_client::api::MAX_BATCH_ITEMS;
 use sinbrook_formats::calendar::{read_wall_clock, to_civil_date};
 use sinbrook_protocol::{Amount, TrustlineId};
-use sinbrook_server::api::MAX_BATCH_ITEMS;
 use sinbrook_service::SourceStatus;
 
 const CUSTOMER_COUNT: usize = 2_700;

@@ -20,9 +20,9 @@ use anyhow::{Context, Result, ensure};
 use jiff::ToSpan;
 use serde_json::{Value, json};
 use sinbrook_client::Client;
+use sinbrook_client::api::Trustline;
 use sinbrook_formats::calendar::{read_wall_clock, to_civil_date};
 use sinbrook_protocol::{Amount, Signer};
-use sinbrook_server::api::trustlines::Trustline;
 use sinbrook_store::config::load_identity;
 
 const ITEM_COUNT: usize = 100_000;

@@ -5,10 +5,9 @@ use std::io::{self, IsTerminal, Write};
 use anyhow::{bail, ensure};
 use serde_json::{Value, json};
 use sinbrook_client::Client;
+use sinbrook_client::api::{Receipt, SaveState, Trustline};
 use sinbrook_formats::table::is_equal_ignoring_case;
 use sinbrook_protocol::TrustlineId;
-use sinbrook_server::api::trustlines::Trustline;
-use sinbrook_server::api::{Receipt, SaveState};
 
 use crate::connection::ConnectionArguments;
 

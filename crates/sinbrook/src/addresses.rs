@@ -2,7 +2,7 @@
 
 use clap::Subcommand;
 use serde_json::json;
-use sinbrook_server::api::addresses::OwnAddresses;
+use sinbrook_client::api::OwnAddresses;
 
 use crate::action::{ActionArguments, PeerArguments};
 use crate::listing::ListArguments;

@@ -3,12 +3,9 @@
 use anyhow::Context;
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::{Value, json};
+use sinbrook_client::api::{Clearing, SetOffChange, Trustline, TrustlineClearing, TrustlineSide};
 use sinbrook_protocol::ledger::SET_OFF_CLAUSE;
 use sinbrook_reports::settings::SetOffControl;
-use sinbrook_server::api::clearing::Clearing;
-use sinbrook_server::api::clearing_state::TrustlineClearing;
-use sinbrook_server::api::terms::SetOffChange;
-use sinbrook_server::api::trustlines::{Trustline, TrustlineSide};
 use sinbrook_store::clearing::ClearingHours;
 
 use crate::action::{ActionArguments, PeerArguments};

@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, UdpSocket};
 
 use anyhow::{Context, ensure};
-use sinbrook_server::api::web::format_page_link;
+use sinbrook_client::format_page_link;
 use sinbrook_simulator::generate::{GenerateOptions, Shape, generate_workload};
 use sinbrook_testnet::network::{DEFAULT_BASE_PORT, Network, NetworkOptions, wait_for_signal};
 use sinbrook_testnet::run::{RunOptions, run_workload};

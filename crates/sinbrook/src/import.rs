@@ -12,12 +12,11 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use sinbrook_client::api::{Batch, Status};
 use sinbrook_client::{Client, ClientError};
 use sinbrook_formats::import::{
     ColumnLayout, FileSide, FormatOptions, ImportError, MAX_DOCUMENT_COUNT, MAX_FILE_BYTES, parse_file,
 };
-use sinbrook_server::api::Batch;
-use sinbrook_server::api::status::Status;
 
 use crate::connection::ConnectionArguments;
 use crate::listing::{borrow_query, build_query, print_table};

@@ -7,9 +7,9 @@ use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use serde_json::{Value, json};
+use sinbrook_client::api::SetOffChange;
 use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
 use sinbrook_reports::escape_formula;
-use sinbrook_server::api::terms::SetOffChange;
 
 use crate::action::{ActionArguments, ask_confirmation};
 use crate::control::{SetOffArguments, describe_terms};

@@ -2,9 +2,9 @@
 
 use clap::Subcommand;
 use serde_json::json;
+use sinbrook_client::api::{NewKey, OwnKeys};
 use sinbrook_protocol::{PublicKey, TrustlineId};
-use sinbrook_server::api::keys::OwnKeys;
-use sinbrook_service::own_key::{NewKey, replace_key_offline};
+use sinbrook_service::own_key::replace_key_offline;
 use sinbrook_store::DirectoryError;
 use sinbrook_store::database::StoreError;
 

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use sinbrook_server::api::web::format_page_link;
+use sinbrook_client::format_page_link;
 use sinbrook_store::config::Config;
 
 /// The arguments of `sinbrook page`.

@@ -7,10 +7,10 @@ use clap::{Args, Subcommand};
 use jiff::civil::Date;
 use serde::Serialize;
 use serde_json::{Value, json};
+use sinbrook_client::api::Batch;
 use sinbrook_formats::import::FormatOptions;
 use sinbrook_formats::import::bank::parse_statement;
 use sinbrook_protocol::Amount;
-use sinbrook_server::api::Batch;
 use sinbrook_service::PostedDay;
 
 use crate::action::{ActionArguments, ask_confirmation};

@@ -2,8 +2,8 @@
 
 use jiff::civil::Date;
 use serde_json::{Value, json};
+use sinbrook_client::api::{Batch, Receipt, SaveState};
 use sinbrook_protocol::ledger::Source;
-use sinbrook_server::api::{Batch, Receipt, SaveState};
 use sinbrook_service::SourceStatus;
 
 use crate::action::{ActionArguments, PeerArguments};

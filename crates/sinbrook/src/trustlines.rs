@@ -3,10 +3,9 @@
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use serde_json::{Value, json};
+use sinbrook_client::api::{SetOffShare, Status, Trustline};
 use sinbrook_protocol::Amount;
 use sinbrook_reports::accounts::{DebtAccount, StatementSummary};
-use sinbrook_server::api::status::{SetOffShare, Status};
-use sinbrook_server::api::trustlines::Trustline;
 
 use crate::action::{ActionArguments, PeerArguments};
 use crate::listing::{ListArguments, format_cell};

@@ -35,7 +35,7 @@ pub(super) async fn check_token(
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    match find_access(&state.config, request.headers()) {
+    match find_access(state.service.get_config(), request.headers()) {
         None => {
             let message = "send the header `Authorization: Bearer TOKEN` with the api_token from config.toml";
             Err(ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", message))
@@ -65,5 +65,5 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 /// Show what the token allows
 #[utoipa::path(get, path = "/v1/access", tag = "node", responses((status = 200, body = TokenAccess)))]
 async fn get_access(State(state): State<AppState>, headers: HeaderMap) -> Json<TokenAccess> {
-    Json(TokenAccess { read_only: !matches!(find_access(&state.config, &headers), Some(Access::Full)) })
+    Json(TokenAccess { read_only: !matches!(find_access(state.service.get_config(), &headers), Some(Access::Full)) })
 }

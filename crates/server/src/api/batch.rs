@@ -1,59 +1,34 @@
 //! Batch requests and their results.
 
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use sinbrook_client::api::{Batch, BatchResult, MAX_BATCH_ITEMS};
 use sinbrook_formats::import::ImportError;
-use utoipa::{IntoParams, ToSchema};
+use sinbrook_service::ServiceError;
+use utoipa::IntoParams;
 
 use super::extract::parse_json;
-use super::{ApiError, ErrorDetail};
-
-/// The most items in one batch.
-pub const MAX_BATCH_ITEMS: usize = 1000;
-
-/// The body of a batch request or response. Results are in the order of the requests.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Batch<T> {
-    /// Up to 1,000 items.
-    pub items: Vec<T>,
-}
+use super::{ApiError, Json};
 
 /// A batch whose items are parsed one by one, so that a malformed item fails alone.
 pub type UnparsedBatch = Batch<Box<RawValue>>;
 
-impl UnparsedBatch {
-    /// Returns each item or its error. A batch with too many items fails as a whole.
-    pub fn parse_items<T: DeserializeOwned>(self) -> Result<Vec<Result<T, ApiError>>, ApiError> {
-        if self.items.len() > MAX_BATCH_ITEMS {
-            let message = format!("items has {} elements; the maximum is {MAX_BATCH_ITEMS}", self.items.len());
-            return Err(ApiError::invalid(message));
-        }
-        Ok(self.items.iter().map(|item| parse_json(item.get().as_bytes())).collect())
+/// Returns each item of `batch` or its error. A batch with too many items fails as a whole.
+pub(super) fn parse_items<T: DeserializeOwned>(batch: UnparsedBatch) -> Result<Vec<Result<T, ServiceError>>, ApiError> {
+    if batch.items.len() > MAX_BATCH_ITEMS {
+        let message = format!("items has {} elements; the maximum is {MAX_BATCH_ITEMS}", batch.items.len());
+        return Err(ServiceError::invalid(message).into());
     }
+    Ok(batch.items.iter().map(|item| parse_json(item.get().as_bytes())).collect())
 }
 
-/// The result of one item of a batch.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(untagged)]
-pub enum BatchResult<T> {
-    /// The item was accepted.
-    Accepted(T),
-    /// The item was refused.
-    Refused {
-        /// The cause.
-        error: ErrorDetail,
-    },
-}
-
-impl<T> FromIterator<Result<T, ApiError>> for Batch<BatchResult<T>> {
-    fn from_iter<I: IntoIterator<Item = Result<T, ApiError>>>(results: I) -> Self {
-        let convert = |result: Result<T, ApiError>| {
-            result.map_or_else(|error| BatchResult::Refused { error: error.detail }, BatchResult::Accepted)
-        };
-        Self { items: results.into_iter().map(convert).collect() }
-    }
+/// Returns the response to a batch.
+pub(super) fn build_results<T>(results: Vec<Result<T, ServiceError>>) -> Json<Batch<BatchResult<T>>> {
+    let convert = |result: Result<T, ServiceError>| {
+        result.map_or_else(|error| BatchResult::Refused { error: error.into() }, BatchResult::Accepted)
+    };
+    Json(Batch { items: results.into_iter().map(convert).collect() })
 }
 
 /// Tells where each file of a body ends.
@@ -70,15 +45,15 @@ impl FileSizesQuery {
         &self,
         mut bytes: &[u8],
         mut parse: impl FnMut(&[u8]) -> Result<T, ImportError>,
-    ) -> Result<Vec<T>, ApiError> {
+    ) -> Result<Vec<T>, ServiceError> {
         let size_error =
-            ApiError::bad_request(format!("file_sizes is not a list of numbers that add up to {}", bytes.len()));
+            ServiceError::bad_request(format!("file_sizes is not a list of numbers that add up to {}", bytes.len()));
         let mut files = Vec::new();
         for (size, file_number) in self.file_sizes.split(',').zip(1..) {
             let file_bytes = size.parse().ok().and_then(|size: usize| bytes.split_off(..size));
             files.push(parse(file_bytes.ok_or_else(|| size_error.clone())?).map_err(|error| {
-                let mut error = ApiError::from(error);
-                error.detail.message.insert_str(0, &format!("file {file_number}: "));
+                let mut error = ServiceError::from(error);
+                error.message.insert_str(0, &format!("file {file_number}: "));
                 error
             })?);
         }

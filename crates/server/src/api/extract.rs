@@ -7,6 +7,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use sinbrook_service::ServiceError;
 
 use super::{ApiError, MAX_BODY_BYTES};
 
@@ -26,7 +27,7 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Json<T> {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
-        parse_json(&RawBody::from_request(request, state).await?.0).map(Self)
+        Ok(Self(parse_json(&RawBody::from_request(request, state).await?.0)?))
     }
 }
 
@@ -44,12 +45,12 @@ impl<S: Send + Sync> FromRequest<S> for RawBody {
 }
 
 /// Parses `bytes`. The error names the field that is wrong.
-pub(super) fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {
+pub(super) fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ServiceError> {
     axum::Json::from_bytes(bytes).map(|json| json.0).map_err(|rejection| {
         let cause = std::error::Error::source(&rejection).map_or_else(|| rejection.body_text(), ToString::to_string);
         match rejection.status() {
-            StatusCode::UNPROCESSABLE_ENTITY => ApiError::invalid(cause),
-            _ => ApiError::bad_request(format!("the body is not JSON: {cause}")),
+            StatusCode::UNPROCESSABLE_ENTITY => ServiceError::invalid(cause),
+            _ => ServiceError::bad_request(format!("the body is not JSON: {cause}")),
         }
     })
 }

@@ -1,123 +1,21 @@
-//! Making, previewing and accepting invitations.
+//! The routes that make, preview and accept invitations.
 
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
-use jiff::Timestamp;
-use serde::{Deserialize, Serialize};
-use sinbrook_engine::invitation::{Draft, InvitationError};
-use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
-use sinbrook_protocol::ledger::{SET_OFF_CLAUSE, Terms};
-use sinbrook_protocol::{Amount, PublicKey, Time, TrustlineId};
-use sinbrook_reports::settings::SetOffControl;
-use sinbrook_store::local_settings::{Acceptance, Invitation, IssuedInvitation, LocalSettings, OmittedLimits};
-use utoipa::{IntoParams, ToSchema};
+use serde::Deserialize;
+use sinbrook_client::api::{Batch, ErrorBody};
+use sinbrook_reports::Page;
+use sinbrook_service::{
+    AcceptReceipt, AcceptRequest, AccountResult, InvitationFilter, InvitationItem, InvitationPreview,
+    InvitationRequest, PageQuery,
+};
+use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::auth::{Access, find_access};
-use super::terms::SetOffChange;
-use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query, Search};
-
-/// The inviter's side of a future trustline.
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-struct InvitationRequest {
-    /// The most that the invited firm may owe this firm. The default is zero.
-    #[schema(value_type = Option<String>)]
-    granted_limit: Option<Amount>,
-    /// The most that this firm is willing to owe the invited firm. The default is zero.
-    #[schema(value_type = Option<String>)]
-    accepted_limit: Option<Amount>,
-    /// The sum of its invoices that is approved automatically per day. The default is that of an existing trustline,
-    /// and else `accepted_limit`.
-    #[schema(value_type = Option<String>)]
-    daily_approval_limit: Option<Amount>,
-    /// The set-off terms that both firms accept. An omitted field is that of `default_set_off`.
-    set_off: Option<SetOffChange>,
-    /// The code that the trustline gets. The invitation replaces an unused one with the same code. If that is open,
-    /// and has another `label` or lacks this request's `request_id`, the request is refused.
-    account_code: Option<String>,
-    /// A note of whom it is for, which the invited firm does not see.
-    label: Option<String>,
-    /// A unique text of up to 200 bytes. A repeat with it returns the same invitation while that is unused, or replaces
-    /// it if the terms differ.
-    request_id: Option<String>,
-    /// One of the invited firm's addresses, which this node dials. It is required if this node has no address.
-    peer_address: Option<String>,
-    /// The default is 14 days from now.
-    #[schema(value_type = Option<String>, format = DateTime)]
-    expires_at: Option<Timestamp>,
-}
-
-#[derive(Serialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-enum InvitationState {
-    Open,
-    Accepted,
-    Expired,
-}
-
-/// An invitation that this firm made.
-#[derive(Serialize, ToSchema)]
-struct InvitationItem {
-    id: String,
-    /// The string to send. It is a secret, so the list omits it without `include_text`.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    invitation: Option<String>,
-    state: InvitationState,
-    label: Option<String>,
-    account_code: Option<String>,
-    #[schema(value_type = String)]
-    granted_limit: Amount,
-    #[schema(value_type = String)]
-    accepted_limit: Amount,
-    set_off: SetOffControl,
-    /// What both firms accept with the invitation.
-    set_off_clause: &'static str,
-    peer_address: Option<String>,
-    #[schema(value_type = String, format = DateTime)]
-    expires_at: Timestamp,
-    /// The trustline that it opened.
-    #[schema(value_type = Option<String>)]
-    trustline_id: Option<TrustlineId>,
-}
-
-impl From<&IssuedInvitation> for InvitationItem {
-    fn from(issued: &IssuedInvitation) -> Self {
-        let invitation = &issued.invitation;
-        let state = match issued.accepted_by {
-            Some(_) => InvitationState::Accepted,
-            None if issued.is_open(read_wall_clock()) => InvitationState::Open,
-            None => InvitationState::Expired,
-        };
-        Self {
-            id: invitation.get_id(),
-            invitation: None,
-            state,
-            label: issued.label.clone(),
-            account_code: issued.account_code.clone(),
-            granted_limit: invitation.terms.granted_limit,
-            accepted_limit: invitation.terms.accepted_limit,
-            set_off: invitation.get_set_off_terms().into(),
-            set_off_clause: SET_OFF_CLAUSE,
-            peer_address: invitation.peer_address.clone(),
-            expires_at: to_timestamp(invitation.expires_at),
-            trustline_id: issued.accepted_by.map(|peer_key| TrustlineId::from_keys(invitation.inviter_key, peer_key)),
-        }
-    }
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-struct InvitationFilter {
-    /// A part of the label or of the account code, in any letter case.
-    #[serde(default)]
-    #[param(value_type = Option<String>, required = false)]
-    search: Search,
-    /// Includes the string of each open invitation. The read-only token cannot ask for it.
-    #[serde(default)]
-    include_text: bool,
-}
+use super::imports::PreviewQuery;
+use super::{ApiError, AppState, Json, JsonResult, Path, Query, RawBody, ServiceState};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -126,191 +24,48 @@ struct PreviewRequest {
     invitation: String,
 }
 
-/// An invitation as the invited firm sees it.
-#[derive(Serialize, ToSchema)]
-struct InvitationPreview {
-    /// The name that the inviter gave. Only the way by which the invitation came vouches for it.
-    peer_name: String,
-    /// The inviter's first key, which identifies it even if it has replaced that key.
-    #[schema(value_type = String)]
-    peer_key: PublicKey,
-    currency: String,
-    /// The most that the inviter could owe this firm.
-    #[schema(value_type = String)]
-    granted_limit: Amount,
-    /// The most that this firm could owe the inviter.
-    #[schema(value_type = String)]
-    accepted_limit: Amount,
-    /// This firm's setting on an existing trustline, which stays. Null means `accepted_limit`.
-    #[schema(value_type = Option<String>)]
-    daily_approval_limit: Option<Amount>,
-    #[schema(value_type = String, format = DateTime)]
-    expires_at: Timestamp,
-    /// The terms that will apply: the strictest of the invitation, an existing trustline and this firm's default.
-    set_off: SetOffControl,
-    /// What both firms accept with the invitation.
-    set_off_clause: &'static str,
-    /// The two firms already have a trustline, whose limits the invitation would replace. Where it offers zero, this
-    /// firm's side keeps its limit. The preview shows that limit if the inviter keeps its own too, as after an empty
-    /// cell of an accounts file, and the log is complete. Otherwise it shows zero.
-    replaces_terms: bool,
-}
-
-/// The invited firm's side. An omitted limit is the offered one; if that is zero, an existing side keeps its own.
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-struct AcceptRequest {
-    /// The string from the inviter.
-    invitation: String,
-    /// The code that the trustline gets.
-    account_code: Option<String>,
-    #[schema(value_type = Option<String>)]
-    granted_limit: Option<Amount>,
-    #[schema(value_type = Option<String>)]
-    accepted_limit: Option<Amount>,
-    #[schema(value_type = Option<String>)]
-    daily_approval_limit: Option<Amount>,
-}
-
-#[derive(Serialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-enum AcceptanceState {
-    /// Both firms have the trustline.
-    Accepted,
-    /// The nodes try to reach each other about once a minute. The trustline then opens, unless the inviter refuses.
-    Waiting,
-}
-
-#[derive(Serialize, ToSchema)]
-struct AcceptReceipt {
-    #[schema(value_type = String)]
-    trustline_id: TrustlineId,
-    peer_name: String,
-    state: AcceptanceState,
-}
-
-impl From<InvitationError> for ApiError {
-    fn from(error: InvitationError) -> Self {
-        match error {
-            InvitationError::Invalid(_) => Self::invalid(error),
-            InvitationError::Refused(_) | InvitationError::Used => {
-                Self::new(StatusCode::GONE, "invitation_refused", error)
-            }
-            InvitationError::CodeInUse { .. } => Self::new(StatusCode::CONFLICT, "conflict", error),
-            InvitationError::Unreachable(_) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, "unreachable", error),
-            InvitationError::LocalSettings(cause) => cause.into(),
-        }
-    }
-}
-
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
     OpenApiRouter::new()
         .routes(routes!(create_invitation, list_invitations))
         .routes(routes!(revoke_invitation))
         .routes(routes!(preview_invitation))
         .routes(routes!(accept_invitation))
-}
-
-/// Makes one invitation for each of `drafts` in a single write, and starts to offer them.
-pub(super) async fn issue_invitations(
-    state: &AppState,
-    drafts: Vec<Draft>,
-) -> Result<Vec<Result<IssuedInvitation, InvitationError>>, ApiError> {
-    let endpoint = state.endpoint.clone();
-    let issue_all = move |local_settings: &mut LocalSettings| {
-        Ok::<_, ApiError>(endpoint.invitations.issue_all(local_settings, drafts))
-    };
-    let results = state.local_settings.update(issue_all).await?;
-    for issued in results.iter().flatten() {
-        state.endpoint.start_offers(&issued.invitation);
-    }
-    Ok(results)
+        .routes(routes!(import_accounts))
 }
 
 /// Make a single-use invitation
 #[utoipa::path(post, path = "/v1/invitations", tag = "invitations", request_body = InvitationRequest,
     responses((status = 201, body = InvitationItem),
-    (status = 409, description = "An open invitation for another firm has the account code", body = super::ErrorBody)))]
+    (status = 409, description = "An open invitation for another firm has the account code", body = ErrorBody)))]
 async fn create_invitation(
-    State(state): State<AppState>,
+    State(service): ServiceState,
     Json(request): Json<InvitationRequest>,
 ) -> Result<(StatusCode, Json<InvitationItem>), ApiError> {
-    let InvitationRequest { account_code, label, request_id, peer_address, daily_approval_limit, .. } = request;
-    let terms = Terms {
-        granted_limit: request.granted_limit.unwrap_or_default(),
-        accepted_limit: request.accepted_limit.unwrap_or_default(),
-        daily_approval_limit,
-    };
-    let expires_at = request.expires_at.map(|timestamp| Time(timestamp.as_microsecond()));
-    let set_off = request.set_off.unwrap_or_default().apply(state.local_settings.get().default_set_off);
-    let draft = Draft {
-        terms,
-        omitted_limits: OmittedLimits::default(),
-        set_off,
-        account_code,
-        label,
-        request_id,
-        peer_address,
-        expires_at,
-    };
-    let issued = issue_invitations(&state, vec![draft]).await?.remove(0)?;
-    Ok((
-        StatusCode::CREATED,
-        Json(InvitationItem { invitation: Some(issued.invitation.to_string()), ..(&issued).into() }),
-    ))
+    Ok((StatusCode::CREATED, Json(service.create_invitation(request).await?)))
 }
 
 /// List this firm's invitations, newest first
 #[utoipa::path(get, path = "/v1/invitations", tag = "invitations", params(PageQuery, InvitationFilter),
     responses((status = 200, body = Page<InvitationItem>)))]
 async fn list_invitations(
-    State(state): State<AppState>,
+    State(service): ServiceState,
     Query(page): Query<PageQuery>,
-    Query(InvitationFilter { search, include_text }): Query<InvitationFilter>,
+    Query(filter): Query<InvitationFilter>,
     headers: HeaderMap,
-) -> Result<Json<Page<InvitationItem>>, ApiError> {
-    if include_text && !matches!(find_access(&state.config, &headers), Some(Access::Full)) {
-        return Err(ApiError::new(
-            StatusCode::FORBIDDEN,
-            "read_only",
-            "the read-only token does not allow include_text",
-        ));
+) -> JsonResult<Page<InvitationItem>> {
+    if filter.include_text && !matches!(find_access(service.get_config(), &headers), Some(Access::Full)) {
+        let message = "the read-only token does not allow include_text";
+        return Err(ApiError::new(StatusCode::FORBIDDEN, "read_only", message));
     }
-    let local_settings = state.local_settings.get();
-    let is_match = |issued: &&IssuedInvitation| {
-        let texts = [&issued.label, &issued.account_code].map(|text| text.as_deref().unwrap_or_default());
-        search.is_match(texts)
-    };
-    let mut invitations: Vec<_> = local_settings.invitations.values().filter(is_match).collect();
-    invitations.sort_by_key(|issued| std::cmp::Reverse(issued.created_at));
-    let build_item = |issued: &IssuedInvitation| InvitationItem {
-        invitation: (include_text && issued.is_open(read_wall_clock())).then(|| issued.invitation.to_string()),
-        ..issued.into()
-    };
-    Ok(Json(page.select_page(invitations.into_iter(), build_item)?))
+    Ok(Json(service.list_invitations(filter, page)?))
 }
 
 /// Revoke an unused invitation
 #[utoipa::path(delete, path = "/v1/invitations/{id}", tag = "invitations", params(("id" = String, Path)),
-    responses((status = 204), (status = 409, description = "It has been accepted", body = super::ErrorBody)))]
-async fn revoke_invitation(State(state): State<AppState>, Path(id): Path<String>) -> Result<StatusCode, ApiError> {
-    let revoke = move |local_settings: &mut LocalSettings| match local_settings.invitations.remove(&id) {
-        Some(IssuedInvitation { accepted_by: None, invitation, .. }) => {
-            // The offers continue, so that an acceptance which waits for them gets its refusal.
-            local_settings
-                .revoked_offers
-                .extend(invitation.peer_address.map(|address| (id, (address, invitation.expires_at))));
-            Ok(StatusCode::NO_CONTENT)
-        }
-        Some(_) => {
-            let message = format!("invitation {id} has been accepted; close its trustline instead");
-            Err(ApiError::new(StatusCode::CONFLICT, "conflict", message))
-        }
-        None => Err(ApiError::not_found(format!("there is no invitation {id:?}"))),
-    };
-    let status = state.local_settings.update(revoke).await?;
-    state.engine.store_decisions().await;
-    Ok(status)
+    responses((status = 204), (status = 409, description = "It has been accepted", body = ErrorBody)))]
+async fn revoke_invitation(State(service): ServiceState, Path(id): Path<String>) -> Result<StatusCode, ApiError> {
+    service.revoke_invitation(id).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Show the name and terms of another firm's invitation
@@ -319,28 +74,10 @@ async fn revoke_invitation(State(state): State<AppState>, Path(id): Path<String>
 #[utoipa::path(post, path = "/v1/invitations/preview", tag = "invitations", request_body = PreviewRequest,
     responses((status = 200, body = InvitationPreview)))]
 async fn preview_invitation(
-    State(state): State<AppState>,
+    State(service): ServiceState,
     Json(request): Json<PreviewRequest>,
-) -> Result<Json<InvitationPreview>, ApiError> {
-    let (invitation, invitations) =
-        (request.invitation.parse::<Invitation>().map_err(ApiError::invalid)?, &state.endpoint.invitations);
-    invitations.check_invitation(&invitation)?;
-    let set_off = invitations.predict_set_off(&invitation).await.into();
-    let terms = invitations.predict_terms(&invitation).await;
-    let Invitation { inviter_key, profile, expires_at, .. } = invitation;
-    let id = TrustlineId::from_keys(invitations.own_key, inviter_key);
-    Ok(Json(InvitationPreview {
-        peer_name: profile.name,
-        peer_key: inviter_key,
-        currency: profile.currency,
-        granted_limit: terms.granted_limit,
-        accepted_limit: terms.accepted_limit,
-        daily_approval_limit: terms.daily_approval_limit,
-        expires_at: to_timestamp(expires_at),
-        set_off,
-        set_off_clause: SET_OFF_CLAUSE,
-        replaces_terms: state.engine.read(move |node| node.find_link(id).is_some()).await,
-    }))
+) -> JsonResult<InvitationPreview> {
+    Ok(Json(service.preview_invitation(&request.invitation).await?))
 }
 
 /// Accept another firm's invitation
@@ -348,33 +85,27 @@ async fn preview_invitation(
 /// A repeat finishes an interrupted request. After a finished one it is refused, and changes nothing.
 #[utoipa::path(post, path = "/v1/invitations/accept", tag = "invitations", request_body = AcceptRequest, responses(
     (status = 200, body = AcceptReceipt),
-    (status = 410, description = "It is used, expired, revoked or older than a change of the trustline", body = super::ErrorBody),
-    (status = 422, description = "It is malformed, or neither firm can dial the other", body = super::ErrorBody)))]
+    (status = 410, description = "It is used, expired, revoked or older than a change of the trustline", body = ErrorBody),
+    (status = 422, description = "It is malformed, or neither firm can dial the other", body = ErrorBody)))]
 async fn accept_invitation(
-    State(state): State<AppState>,
+    State(service): ServiceState,
     Json(request): Json<AcceptRequest>,
-) -> Result<Json<AcceptReceipt>, ApiError> {
-    let invitation: Invitation = request.invitation.parse().map_err(ApiError::invalid)?;
-    let trustline_id = TrustlineId::from_keys(state.endpoint.invitations.own_key, invitation.inviter_key);
-    let peer_name = invitation.profile.name.clone();
-    // A zero may only mean that the inviter gave no limit. If the inviter means zero, its side enforces that.
-    let omitted_limits = OmittedLimits {
-        granted_limit: request.granted_limit.is_none() && invitation.terms.accepted_limit == Amount::ZERO,
-        accepted_limit: request.accepted_limit.is_none() && invitation.terms.granted_limit == Amount::ZERO,
-    };
-    let terms = Terms {
-        granted_limit: request.granted_limit.unwrap_or(invitation.terms.accepted_limit),
-        accepted_limit: request.accepted_limit.unwrap_or(invitation.terms.granted_limit),
-        daily_approval_limit: request.daily_approval_limit,
-    };
-    let acceptance = Acceptance {
-        invitation,
-        terms,
-        omitted_limits,
-        account_code: request.account_code,
-        last_created_at: Time::default(),
-    };
-    let is_complete = state.endpoint.accept_invitation(acceptance).await?;
-    let state = if is_complete { AcceptanceState::Accepted } else { AcceptanceState::Waiting };
-    Ok(Json(AcceptReceipt { trustline_id, peer_name, state }))
+) -> JsonResult<AcceptReceipt> {
+    Ok(Json(service.accept_invitation(request).await?))
+}
+
+/// Invite firms and set limits from a CSV file
+///
+/// The columns are `account_code` and any of `granted_limit`, `accepted_limit`, `daily_approval_limit`, `set_off`,
+/// `after_due_date`, `delay_hours`, `name` and `peer_address`. A code that a trustline has sets its terms, and any other
+/// code gets an invitation. An empty cell changes nothing. A repeat is harmless, and returns the same invitations.
+#[utoipa::path(post, path = "/v1/accounts/import", tag = "invitations", params(PreviewQuery),
+    request_body(content = String, content_type = "application/octet-stream"),
+    responses((status = 200, body = Batch<AccountResult>)))]
+async fn import_accounts(
+    State(service): ServiceState,
+    Query(preview): Query<PreviewQuery>,
+    RawBody(body): RawBody,
+) -> JsonResult<Batch<AccountResult>> {
+    Ok(Json(Batch { items: service.import_accounts(&body, preview.dry_run).await? }))
 }

@@ -1,7 +1,6 @@
 //! Bounds the memory, threads and time that clients can hold.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -12,6 +11,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use sinbrook_platform::descriptors::get_file_task_count;
+use sinbrook_service::Service;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -34,25 +34,19 @@ const MAX_DOWNLOADS: usize = 4;
 pub(super) struct Limits {
     body_bytes: Arc<Semaphore>,
     downloads: Arc<Semaphore>,
-    /// The node has replaced its tokens, and is about to restart with the new ones.
-    are_tokens_replaced: Arc<AtomicBool>,
+    service: Arc<Service>,
 }
 
 impl Limits {
-    pub fn new() -> Self {
+    pub fn new(service: Arc<Service>) -> Self {
         let counts = [SHARED_BODY_BYTES, MAX_DOWNLOADS.min(get_file_task_count() / 2)];
         let [body_bytes, downloads] = counts.map(|count| Arc::new(Semaphore::new(count)));
-        Self { body_bytes, downloads, are_tokens_replaced: Arc::default() }
+        Self { body_bytes, downloads, service }
     }
 
-    /// Refuses all later requests, and those whose body is still arriving.
-    pub fn revoke_tokens(&self) {
-        self.are_tokens_replaced.store(true, Ordering::SeqCst);
-    }
-
-    /// Fails after [`Limits::revoke_tokens`].
+    /// Fails once the node has replaced its tokens, also for a request whose body is still arriving.
     pub fn check_tokens(&self) -> Result<(), ApiError> {
-        match self.are_tokens_replaced.load(Ordering::SeqCst) {
+        match self.service.has_replaced_tokens() {
             true => Err(ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", "the API tokens have been replaced")),
             false => Ok(()),
         }

@@ -4,14 +4,13 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use serde_json::json;
+use sinbrook_client::api::Status;
 use sinbrook_reports::attention::{AttentionFilter, AttentionItem, AttentionKind};
 use utoipa::PartialSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::reports::read_attention;
-use super::status::{Status, get_status};
-use super::{ApiError, AppState, Json};
+use super::{ApiError, AppState, ServiceState};
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
     OpenApiRouter::new().routes(routes!(get_metrics))
@@ -20,9 +19,9 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 /// Show Prometheus metrics
 #[utoipa::path(get, path = "/metrics", tag = "node",
     responses((status = 200, description = "The metrics", content_type = "text/plain", body = String)))]
-async fn get_metrics(state: State<AppState>) -> Result<impl IntoResponse, ApiError> {
-    let attention = read_attention(&state, AttentionFilter::default(), None, usize::MAX).await?;
-    let Json(status) = get_status(state).await?;
+async fn get_metrics(State(service): ServiceState) -> Result<impl IntoResponse, ApiError> {
+    let attention = service.list_attention(AttentionFilter::default(), None, usize::MAX).await?;
+    let status = service.get_status().await;
     Ok((
         [(header::CONTENT_TYPE, "text/plain; version=0.0.4")],
         format_metrics(&status) + &format_attention(&attention.items),

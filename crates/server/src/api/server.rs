@@ -63,7 +63,7 @@ pub(crate) async fn serve_api(
     state: AppState,
     stop_signal: impl Future<Output = ()>,
 ) {
-    let (config, running) = (state.config.clone(), RunningRequests::new());
+    let (config, running) = (state.service.get_config().clone(), RunningRequests::new());
     let application = TowerToHyperService::new(build_application(state, running.clone()));
     let connections = GracefulShutdown::new();
     let build_responder = |stream: &dyn RawSocket, client_address, is_https| {

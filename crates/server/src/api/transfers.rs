@@ -4,18 +4,20 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
+use sinbrook_client::api::{Batch, ErrorBody, Receipt};
 use sinbrook_formats::import::bank::parse_statement;
 use sinbrook_formats::import::{FormatOptions, check_document_count};
 use sinbrook_reconciliation::payments::{BankReport, Transfer};
-use sinbrook_service::{BankOptions, PostedDay, ResolutionRequest, TransferFilter};
+use sinbrook_reports::Page;
+use sinbrook_service::{BankOptions, PageQuery, PostedDay, ResolutionRequest, TransferFilter};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::batch::FileSizesQuery;
 use super::documents::{IssueQuery, ReceiptResponse};
-use super::imports::{PreviewQuery, confirm_layouts, parse_body};
-use super::{ApiError, AppState, Batch, ErrorBody, Json, Page, PageQuery, Path, Query, Receipt};
+use super::imports::{PreviewQuery, parse_body};
+use super::{ApiError, AppState, Json, Path, Query};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -46,7 +48,6 @@ async fn post_bank_statement(
     body: Body,
 ) -> Result<Response, ApiError> {
     let statement = parse_body(&state, body, format, |bytes, format| Ok(parse_statement(bytes, format)?)).await?;
-    confirm_layouts(&state, &preview, vec![&statement.column_layout]).await?;
     let mut reports = state.service.import_statements(vec![statement], options, preview.dry_run).await?;
     build_response(&state, reports.remove(0)).await
 }
@@ -77,7 +78,6 @@ async fn post_bank_statements(
         })
     };
     let statements = parse_body(&state, body, format, parse_all).await?;
-    confirm_layouts(&state, &preview, statements.iter().map(|statement| &statement.column_layout).collect()).await?;
     let items = state.service.import_statements(statements, options, preview.dry_run).await?;
     build_response(&state, Batch { items }).await
 }

@@ -15,11 +15,6 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 
 static ASSETS: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/web/static");
 
-/// Returns the link that opens the page and signs in. Browsers do not send the fragment, so no log has the token.
-pub fn format_page_link(api_url: &str, token: &str) -> String {
-    format!("{api_url}/#token={token}")
-}
-
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
     OpenApiRouter::new()
         .route("/", get(async || serve_asset("index.html")))

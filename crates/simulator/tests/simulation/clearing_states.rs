@@ -1,9 +1,10 @@
 //! The clearing states that last too briefly for a test of real processes, or that need another release.
 
+use sinbrook_client::api::ClearingState;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason};
 use sinbrook_protocol::wire::{Message, Versions};
-use sinbrook_server::api::clearing_state::{ClearingState, find_state};
+use sinbrook_service::find_state;
 use sinbrook_simulator::simulator::{CrashKind, FaultKind, Options, Simulation, build_invoice};
 
 use crate::connections::run_loop;

@@ -10,9 +10,8 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use sinbrook_client::Client;
+use sinbrook_client::api::{Status, Trustline};
 use sinbrook_protocol::Amount;
-use sinbrook_server::api::status::Status;
-use sinbrook_server::api::trustlines::Trustline;
 use sinbrook_simulator::workload::Workload;
 
 use crate::invitations::launch_without_listener;

@@ -1,9 +1,9 @@
 //! A relay stops, or a key is blocked or replaced, in the middle of a lift.
 
 use rustix::process::Signal;
+use sinbrook_client::api::Trustline;
 use sinbrook_engine::transport::DisconnectionCause;
 use sinbrook_protocol::{Amount, TrustlineId};
-use sinbrook_server::api::trustlines::Trustline;
 
 use crate::invitations::launch_without_listener;
 use crate::keys::{replace_key, restart_without_ledger};

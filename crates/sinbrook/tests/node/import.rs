@@ -8,7 +8,7 @@ use sinbrook_formats::import::{ImportState, MAX_FILE_BYTES};
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::SetOffTerms;
 use sinbrook_reconciliation::import::ImportReport;
-use sinbrook_server::api::entries::EntryContent;
+use sinbrook_reports::entries::EntryContent;
 use sinbrook_store::local_settings::Invitation;
 
 use crate::support::{TestNode, build_command, get_error, open_trustline, wait_for_agreement};

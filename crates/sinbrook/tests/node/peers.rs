@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver};
 
 use rustix::process::Signal;
 use serde_json::json;
-use sinbrook_server::api::entries::EntryContent;
+use sinbrook_reports::entries::EntryContent;
 
 use crate::answers::list_field;
 use crate::support::{TestNode, create_pair, launch_pair, open_trustline, wait_for_agreement, wait_until};

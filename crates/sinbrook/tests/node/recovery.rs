@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use rustix::process::{Resource, Rlimit, Signal, prlimit};
 use serde_json::{Value, json};
 use sinbrook_protocol::TrustlineId;
-use sinbrook_server::api::entries::{EntryContent, LogEntry};
+use sinbrook_reports::entries::{EntryContent, LogEntry};
 use sinbrook_store::database::LEDGER_FILE_NAME;
 
 use crate::invitations::launch_without_listener;

@@ -1,9 +1,9 @@
 //! Firms without an open port, and firms that change their address.
 
 use rustix::process::Signal;
+use sinbrook_client::api::OwnAddresses;
 use sinbrook_engine::transport::{ConnectionState, ConnectionStatus, DisconnectionCause};
 use sinbrook_protocol::TrustlineId;
-use sinbrook_server::api::addresses::OwnAddresses;
 use sinbrook_store::address::format_relayed_address;
 
 use crate::invitations::{check_trustline, create_invitation, launch_without_listener};

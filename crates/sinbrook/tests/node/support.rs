@@ -9,11 +9,10 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+use sinbrook_client::api::{Status, Trustline};
 use sinbrook_client::{Client, ClientError};
 use sinbrook_protocol::{PublicKey, Signer, TrustlineId};
-use sinbrook_server::api::entries::LogEntry;
-use sinbrook_server::api::status::Status;
-use sinbrook_server::api::trustlines::Trustline;
+use sinbrook_reports::entries::LogEntry;
 use sinbrook_store::config::{Config, load_identity};
 use sinbrook_store::phrase::RecoveryPhrase;
 use tempfile::TempDir;

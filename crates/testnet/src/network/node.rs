@@ -9,9 +9,8 @@ use anyhow::Context;
 use axum::http::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use sinbrook_client::api::{Batch, BatchResult, MAX_BATCH_ITEMS, Page, Status};
 use sinbrook_protocol::PublicKey;
-use sinbrook_server::api::status::Status;
-use sinbrook_server::api::{Batch, BatchResult, MAX_BATCH_ITEMS, Page};
 use sinbrook_store::config::Config;
 use tokio::time::{Instant, sleep};
 

@@ -4,9 +4,8 @@ use std::collections::HashMap;
 
 use anyhow::bail;
 use serde::{Deserialize, Serialize};
+use sinbrook_client::api::{BatchResult, MAX_BATCH_ITEMS, OpenReceipt, OpenRequest};
 use sinbrook_protocol::{Amount, PublicKey, TrustlineId};
-use sinbrook_server::api::opening::{OpenReceipt, OpenRequest};
-use sinbrook_server::api::{BatchResult, MAX_BATCH_ITEMS};
 use sinbrook_simulator::workload::Reachability;
 use sinbrook_store::address::format_relayed_address;
 

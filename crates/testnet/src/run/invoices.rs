@@ -8,10 +8,9 @@ use axum::http::{HeaderValue, Method, StatusCode};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt};
 use serde_json::json;
+use sinbrook_client::api::{BatchResult, InvoiceRequest, MAX_BATCH_ITEMS, QueueReason, Receipt, SaveState};
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::Time;
-use sinbrook_server::api::invoices::InvoiceRequest;
-use sinbrook_server::api::{BatchResult, MAX_BATCH_ITEMS, QueueReason, Receipt, SaveState};
 use sinbrook_simulator::report::{InvoiceOutcome, InvoiceResult, QueueTimes};
 use sinbrook_simulator::workload::Invoice;
 

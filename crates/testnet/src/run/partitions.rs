@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use sinbrook_client::api::Trustline;
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::Time;
-use sinbrook_server::api::trustlines::Trustline;
 
 use super::Run;
 use crate::network::Node;

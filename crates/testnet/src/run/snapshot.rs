@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use sinbrook_client::api::Trustline;
 use sinbrook_protocol::ledger::Head;
 use sinbrook_protocol::{Amount, TrustlineId};
-use sinbrook_server::api::trustlines::Trustline;
 use sinbrook_simulator::report::compute_percent;
 use sinbrook_simulator::workload::Workload;
 

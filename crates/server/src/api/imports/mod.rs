@@ -4,22 +4,22 @@ mod sources;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 use serde::Deserialize;
+use sinbrook_client::api::{Batch, ErrorBody};
 use sinbrook_formats::import::{
-    ColumnLayout, ConfirmedLayouts, FormatOptions, ImportError, MAX_FILE_BYTES, ParsedFile, check_document_count,
+    ConfirmedLayouts, FormatOptions, ImportError, MAX_FILE_BYTES, ParsedFile, check_document_count,
     check_shared_columns, parse_file,
 };
 use sinbrook_reconciliation::import::{ImportOptions, ImportReport};
-use sinbrook_store::local_settings::LocalSettings;
+use sinbrook_service::ServiceError;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::batch::FileSizesQuery;
-use super::{ApiError, AppState, Batch, Json, Query};
+use super::{ApiError, AppState, Json, Query};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -59,8 +59,8 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 #[utoipa::path(post, path = "/v1/imports", tag = "documents", params(PreviewQuery, FormatOptions, ImportOptions),
     request_body(content = String, content_type = "application/octet-stream"), responses(
     (status = 200, body = ImportReport),
-    (status = 409, description = "`needs_confirmation`: the preview has `concerns`", body = super::ErrorBody),
-    (status = 422, description = "`invalid`, `unconfirmed_layout`, `unconfirmed_side` or `needs_attestation`", body = super::ErrorBody)))]
+    (status = 409, description = "`needs_confirmation`: the preview has `concerns`", body = ErrorBody),
+    (status = 422, description = "`invalid`, `unconfirmed_layout`, `unconfirmed_side` or `needs_attestation`", body = ErrorBody)))]
 async fn post_import(
     State(state): State<AppState>,
     Query(preview): Query<PreviewQuery>,
@@ -71,7 +71,7 @@ async fn post_import(
 ) -> Result<Response, ApiError> {
     removed.check_unused()?;
     let file = parse_body(&state, body, format, |bytes, format| Ok(parse_file(bytes, format)?)).await?;
-    let mut reports = state.service.import_files::<ApiError>(vec![file], options, preview.dry_run).await?;
+    let mut reports = state.service.import_files(vec![file], options, preview.dry_run).await?;
     // A long report would hold up the thread that serves all requests.
     Ok(state.service.run_file_task(move || Json(reports.pop()).into_response()).await?)
 }
@@ -84,8 +84,8 @@ async fn post_import(
     params(FileSizesQuery, PreviewQuery, FormatOptions, ImportOptions),
     request_body(content = String, content_type = "application/octet-stream"), responses(
     (status = 200, body = Batch<ImportReport>),
-    (status = 409, description = "`needs_confirmation`: the preview has `concerns`", body = super::ErrorBody),
-    (status = 422, description = "`invalid`, `unconfirmed_layout`, `unconfirmed_side` or `needs_attestation`", body = super::ErrorBody)))]
+    (status = 409, description = "`needs_confirmation`: the preview has `concerns`", body = ErrorBody),
+    (status = 422, description = "`invalid`, `unconfirmed_layout`, `unconfirmed_side` or `needs_attestation`", body = ErrorBody)))]
 async fn post_imports(
     State(state): State<AppState>,
     Query(file_sizes): Query<FileSizesQuery>,
@@ -97,7 +97,7 @@ async fn post_imports(
 ) -> Result<Response, ApiError> {
     removed.check_unused()?;
     let files = parse_body(&state, body, format, move |bytes, format| parse_files(bytes, &file_sizes, format)).await?;
-    let items = state.service.import_files::<ApiError>(files, options, preview.dry_run).await?;
+    let items = state.service.import_files(files, options, preview.dry_run).await?;
     Ok(state.service.run_file_task(move || Json(Batch { items }).into_response()).await?)
 }
 
@@ -108,42 +108,19 @@ async fn post_imports(
 #[utoipa::path(get, path = "/v1/imports/layouts", tag = "documents",
     responses((status = 200, body = std::collections::BTreeMap<String, String>)))]
 async fn get_layouts(State(state): State<AppState>) -> Json<ConfirmedLayouts> {
-    Json(state.local_settings.get().confirmed_layouts.clone())
-}
-
-/// Fails if one of `layouts` needs confirmation, and otherwise remembers the confirmed ones. A preview does neither.
-pub(super) async fn confirm_layouts(
-    state: &AppState,
-    preview: &PreviewQuery,
-    layouts: Vec<&ColumnLayout>,
-) -> Result<(), ApiError> {
-    let mut confirmations = Vec::new();
-    for layout in layouts.into_iter().filter(|_| !preview.dry_run) {
-        layout.check_confirmed()?;
-        confirmations.extend(layout.confirmation.clone());
-    }
-    if confirmations.is_empty() {
-        return Ok(());
-    }
-    let remember_layouts = move |local_settings: &mut LocalSettings| {
-        local_settings.confirmed_layouts.extend(confirmations);
-        Ok(())
-    };
-    state.local_settings.update(remember_layouts).await
+    Json(state.service.get_confirmed_layouts())
 }
 
 /// Runs `parse` on another thread, with the body, and `format` with the confirmed layouts and the node's currency.
 pub(super) async fn parse_body<T: Send + 'static>(
     state: &AppState,
     body: Body,
-    mut format: FormatOptions,
-    parse: impl FnOnce(&[u8], &FormatOptions) -> Result<T, ApiError> + Send + 'static,
+    format: FormatOptions,
+    parse: impl FnOnce(&[u8], &FormatOptions) -> Result<T, ServiceError> + Send + 'static,
 ) -> Result<T, ApiError> {
     let body = read_body(body).await?;
-    format.confirmed_layouts = state.local_settings.get().confirmed_layouts.clone();
-    format.default_currency = Some(state.config.currency.clone());
-    format.own_name.clone_from(&state.config.name);
-    state.service.run_file_task(move || parse(&body, &format)).await?
+    let format = state.service.complete_format(format);
+    Ok(state.service.run_file_task(move || parse(&body, &format)).await??)
 }
 
 /// Reads `body` into one buffer. The extractor for bytes would keep all frames, and then copy them.
@@ -152,14 +129,14 @@ async fn read_body(body: Body) -> Result<Vec<u8>, ApiError> {
     while let Some(frame) = frames.next().await {
         let data = frame.map_err(ApiError::bad_request)?;
         if bytes.len() + data.len() > MAX_FILE_BYTES {
-            return Err(ImportError::TooLarge.into());
+            return Err(ServiceError::from(ImportError::TooLarge).into());
         }
         bytes.extend_from_slice(&data);
     }
     Ok(bytes)
 }
 
-fn parse_files(bytes: &[u8], sizes: &FileSizesQuery, format: &FormatOptions) -> Result<Vec<ParsedFile>, ApiError> {
+fn parse_files(bytes: &[u8], sizes: &FileSizesQuery, format: &FormatOptions) -> Result<Vec<ParsedFile>, ServiceError> {
     let (format, mut document_count) =
         (&FormatOptions { has_shared_columns: sizes.file_sizes.contains(','), ..format.clone() }, 0);
     let files = sizes.parse_files(bytes, |bytes| {
@@ -171,22 +148,4 @@ fn parse_files(bytes: &[u8], sizes: &FileSizesQuery, format: &FormatOptions) -> 
         check_shared_columns(format, &Vec::from_iter(files.iter().map(|file| &file.column_layout)))?;
     }
     Ok(files)
-}
-
-impl From<ImportError> for ApiError {
-    fn from(error: ImportError) -> Self {
-        match error {
-            ImportError::TooLarge => Self::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", error),
-            ImportError::UnconfirmedLayout(_) => {
-                Self::new(StatusCode::UNPROCESSABLE_ENTITY, "unconfirmed_layout", error)
-            }
-            ImportError::UnconfirmedSide(_) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, "unconfirmed_side", error),
-            ImportError::MissingAttestation(..) => {
-                Self::new(StatusCode::UNPROCESSABLE_ENTITY, "needs_attestation", error)
-            }
-            ImportError::Concerns(..) => Self::new(StatusCode::CONFLICT, "needs_confirmation", error),
-            ImportError::Ledger(_) => Self::internal(error),
-            _ => Self::invalid(error),
-        }
-    }
 }

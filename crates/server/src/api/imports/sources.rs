@@ -1,11 +1,12 @@
 //! The routes for the source of the firm's receivables, and for exclusions.
 
 use axum::extract::State;
+use sinbrook_client::api::{Batch, ErrorBody, Receipt};
 use sinbrook_service::{ExclusionRequest, SourceRequest, SourceStatus};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::api::{ApiError, AppState, Batch, ErrorBody, Json, Receipt};
+use crate::api::{ApiError, AppState, Json};
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
     OpenApiRouter::new().routes(routes!(get_source, put_source)).routes(routes!(post_exclusions))

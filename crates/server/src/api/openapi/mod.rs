@@ -4,11 +4,12 @@ mod schemas;
 
 use axum::http::StatusCode;
 use serde_json::{Value, json};
+use sinbrook_client::api::ErrorBody;
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{AppState, ErrorBody, Json, PROTECTED_MODULES, PUBLIC_MODULES};
+use super::{AppState, Json, PROTECTED_MODULES, PUBLIC_MODULES};
 
 #[derive(OpenApi)]
 #[openapi(

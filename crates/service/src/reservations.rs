@@ -2,31 +2,21 @@
 
 use std::time::Duration;
 
-use axum::extract::State;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use sinbrook_formats::calendar::to_timestamp;
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::lift::ReservationStatus;
 use sinbrook_protocol::{Amount, Node, TrustlineId, ledger};
-use sinbrook_reports::{Direction, PeerReference};
+use sinbrook_reports::{Direction, Page, PeerReference};
 use sinbrook_store::local_settings::LocalSettings;
-use utoipa::{IntoParams, ToSchema};
-use utoipa_axum::router::OpenApiRouter;
-use utoipa_axum::routes;
+use utoipa::ToSchema;
 
-use super::trustlines::build_peer_reference;
-use super::{ApiError, AppState, Json, Page, PageQuery, Query};
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-struct ReservationQuery {
-    /// Leaves out younger reservations. One that is a minute old waits for a firm that is away, or has a very long loop.
-    min_age_seconds: Option<u64>,
-}
+use crate::links::build_peer_reference;
+use crate::{PageQuery, Service, ServiceError};
 
 /// An amount of debt that a lift has reserved, and has neither set off nor released.
 #[derive(Serialize, ToSchema)]
-struct ReservationItem {
+pub struct ReservationItem {
     #[schema(value_type = String)]
     lift_id: LiftId,
     #[serde(flatten)]
@@ -53,28 +43,23 @@ struct ReservationItem {
     is_deadline_near: bool,
 }
 
-pub(super) fn build_router() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new().routes(routes!(list_reservations))
-}
-
-/// List the open reservations, oldest first
-#[utoipa::path(get, path = "/v1/reservations", tag = "clearing", params(ReservationQuery, PageQuery),
-    responses((status = 200, body = Page<ReservationItem>)))]
-async fn list_reservations(
-    State(state): State<AppState>,
-    Query(query): Query<ReservationQuery>,
-    Query(page): Query<PageQuery>,
-) -> Result<Json<Page<ReservationItem>>, ApiError> {
-    let (now, min_age) = (state.engine.read_time(), Duration::from_secs(query.min_age_seconds.unwrap_or(0)));
-    let local_settings = state.local_settings.get();
-    let read_page = move |node: &Node| {
-        let reservations = node.list_reservations(now).into_iter().filter(|status| status.age >= min_age);
-        page.select_page(
-            reservations.filter_map(|status| describe_reservation(node, &local_settings, status)),
-            |item| item,
-        )
-    };
-    state.engine.read(read_page).await.map(Json)
+impl Service {
+    /// Returns a page of the open reservations that are at least `min_age` old, oldest first.
+    pub async fn list_reservations(
+        &self,
+        min_age: Duration,
+        page: PageQuery,
+    ) -> Result<Page<ReservationItem>, ServiceError> {
+        let (now, local_settings) = (self.engine.read_time(), self.local_settings.get());
+        let read_page = move |node: &Node| {
+            let reservations = node.list_reservations(now).into_iter().filter(|status| status.age >= min_age);
+            page.select_page(
+                reservations.filter_map(|status| describe_reservation(node, &local_settings, status)),
+                |item| item,
+            )
+        };
+        self.engine.read(read_page).await
+    }
 }
 
 fn describe_reservation(

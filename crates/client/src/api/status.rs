@@ -1,19 +1,13 @@
-//! The state of the node as a whole.
+//! The totals and counters of a node.
 
 use std::collections::BTreeMap;
 
-use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::ledger::AccountSummary;
-use sinbrook_protocol::node::{self, TrustlineView};
-use sinbrook_protocol::{Amount, Node, PublicKey, Signer};
-use sinbrook_store::local_settings::LocalSettings;
+use sinbrook_protocol::{Amount, PublicKey, node};
 use utoipa::ToSchema;
-use utoipa_axum::router::OpenApiRouter;
-use utoipa_axum::routes;
 
-use super::totals::Totals;
-use super::{ApiError, AppState, Json};
+use super::trustlines::Totals;
 
 /// The node's identity, totals and counters.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -86,7 +80,8 @@ pub struct SetOffShare {
 }
 
 impl SetOffShare {
-    fn add_account(&mut self, account: AccountSummary) {
+    /// Adds the set-offs of `account`.
+    pub fn add_account(&mut self, account: AccountSummary) {
         self.set_off.0 = self.set_off.0.saturating_add(account.set_off_amount.0);
         self.paid_twice.0 = self.paid_twice.0.saturating_add(account.paid_set_off_amount.0);
         self.paid_twice_percent = (1e4 * self.paid_twice.0 as f64 / self.set_off.0.max(1) as f64).round() / 100.0;
@@ -138,90 +133,4 @@ impl From<&node::Statistics> for Statistics {
             timeout_count: statistics.timeout_count,
         }
     }
-}
-
-impl Status {
-    fn new(state: &AppState, node: &Node) -> Self {
-        let local_settings = &state.local_settings.get();
-        let reservations = node.list_reservations(state.engine.read_time());
-        let mut status = Self {
-            name: state.config.name.clone(),
-            currency: state.config.currency.clone(),
-            public_key: state.identity.get_public_key(),
-            process_id: std::process::id(),
-            clearing: node.is_clearing_enabled() && !node.is_restored(),
-            idle: node.is_idle(),
-            written_off_count: 0,
-            trustline_count: 0,
-            connected_count: 0,
-            synced_count: 0,
-            caught_up_count: 0,
-            open_count: 0,
-            pending_count: 0,
-            reservation_count: 0,
-            oldest_reservation_ms: reservations.first().map(|oldest| oldest.age.as_millis() as u64),
-            totals: Totals::default(),
-            lifted_amount: Amount::ZERO,
-            receivable_set_offs: SetOffShare::default(),
-            payable_set_offs: SetOffShare::default(),
-            statistics: node.get_statistics().into(),
-        };
-        for link in node.iter_links() {
-            let trustline = node.get_trustline(link);
-            status.add_trustline(&trustline, local_settings);
-            if node.find_other_currency(link).is_none() {
-                status.totals.add_totals(Totals::new(node, link, local_settings));
-                let ledger = &trustline.record.state;
-                status.lifted_amount += ledger.lifted_amount;
-                status.receivable_set_offs.add_account(ledger.get_account(trustline.side));
-                status.payable_set_offs.add_account(ledger.get_account(trustline.side.get_opposite()));
-            }
-        }
-        status
-    }
-
-    fn add_trustline(&mut self, trustline: &TrustlineView<'_>, local_settings: &LocalSettings) {
-        let state = &trustline.record.state;
-        if local_settings.write_offs.contains_key(&trustline.id) {
-            self.written_off_count += 1;
-        } else {
-            self.trustline_count += 1;
-            self.open_count += u64::from(state.is_open());
-            self.connected_count += u64::from(trustline.is_connected);
-            self.synced_count += u64::from(trustline.is_synced);
-            self.caught_up_count += u64::from(trustline.has_caught_up);
-        }
-        self.pending_count += trustline.pending_count as u64;
-        self.reservation_count += state.reservations.len() as u64;
-    }
-}
-
-pub(super) fn build_router() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new().routes(routes!(get_status))
-}
-
-pub(super) fn build_health_router() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new().routes(routes!(check_health))
-}
-
-/// Show the node's totals and counters
-#[utoipa::path(get, path = "/v1/status", tag = "node", responses((status = 200, body = Status)))]
-pub(super) async fn get_status(State(state): State<AppState>) -> Result<Json<Status>, ApiError> {
-    Ok(Json(state.engine.clone().read(move |node| Status::new(&state, node)).await))
-}
-
-#[derive(Serialize, ToSchema)]
-struct Health {
-    /// Always `ok`.
-    status: &'static str,
-}
-
-/// Check that the node runs
-///
-/// It answers after a turn of the engine, and after the write in progress.
-#[utoipa::path(get, path = "/health", tag = "node", security(()),
-    responses((status = 200, description = "The node runs", body = Health)))]
-async fn check_health(State(state): State<AppState>) -> Json<Health> {
-    state.engine.read(|_| ()).await;
-    Json(Health { status: "ok" })
 }

@@ -1,6 +1,5 @@
 //! Lifts that changed only one of this node's two edges.
 
-use axum::extract::State;
 use serde::Serialize;
 use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
 use sinbrook_protocol::identity::LiftId;
@@ -10,17 +9,15 @@ use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord};
 use sinbrook_protocol::{Amount, Digest, LinkId, PublicKey, Signature, Signer, TrustlineId};
 use sinbrook_reports::awaited::list_awaited_set_offs;
 use sinbrook_reports::entries::{LogEntry, SettleOutcome};
-use sinbrook_reports::{Direction, FirmHistory};
+use sinbrook_reports::{Direction, FirmHistory, Page};
 use sinbrook_store::database::Reader;
 use utoipa::ToSchema;
-use utoipa_axum::router::OpenApiRouter;
-use utoipa_axum::routes;
 
-use super::{ApiError, AppState, Json, Page, PageQuery, Query};
+use crate::{PageQuery, Service, ServiceError};
 
 /// A lift that finished differently on this firm's two trustlines, because failures outlasted its deadlines.
 #[derive(Serialize, ToSchema)]
-struct SplitItem {
+pub struct SplitItem {
     #[schema(value_type = String)]
     lift_id: LiftId,
     #[schema(value_type = String)]
@@ -66,30 +63,23 @@ struct PeerHead {
     signature: Signature,
 }
 
-pub(super) fn build_router() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new().routes(routes!(list_splits))
-}
-
-/// List the split lifts, oldest first
-#[utoipa::path(get, path = "/v1/splits", tag = "clearing", params(PageQuery),
-    responses((status = 200, body = Page<SplitItem>)))]
-async fn list_splits(
-    State(state): State<AppState>,
-    Query(page): Query<PageQuery>,
-) -> Result<Json<Page<SplitItem>>, ApiError> {
-    let own_key = state.identity.get_public_key();
-    let read_page = move |reader: &Reader| {
-        let (now, awaited) = (read_wall_clock(), list_awaited_set_offs(reader)?);
-        let overdue = awaited.into_iter().filter(|set_off| set_off.deadline <= now);
-        let mut splits: Vec<_> = overdue.map(|set_off| (set_off.to_split(), Some(set_off.edge.link))).collect();
-        splits.extend(reader.read_splits()?.into_iter().map(|split| (split, None)));
-        splits.sort_by_key(|(split, _)| split.detected_at);
-        let Page { items, next_cursor } = page.select_page(splits.into_iter(), |(split, awaited_link)| {
-            describe_split(reader, own_key, &split, awaited_link)
-        })?;
-        Ok(Page { items: items.into_iter().collect::<Result<_, _>>()?, next_cursor })
-    };
-    state.read_ledger(read_page).await.map(Json)
+impl Service {
+    /// Returns a page of the split lifts, oldest first.
+    pub async fn list_splits(&self, page: PageQuery) -> Result<Page<SplitItem>, ServiceError> {
+        let own_key = self.identity.get_public_key();
+        let read_page = move |reader: &Reader| {
+            let (now, awaited) = (read_wall_clock(), list_awaited_set_offs(reader)?);
+            let overdue = awaited.into_iter().filter(|set_off| set_off.deadline <= now);
+            let mut splits: Vec<_> = overdue.map(|set_off| (set_off.to_split(), Some(set_off.edge.link))).collect();
+            splits.extend(reader.read_splits()?.into_iter().map(|split| (split, None)));
+            splits.sort_by_key(|(split, _)| split.detected_at);
+            let Page { items, next_cursor } = page.select_page(splits.into_iter(), |(split, awaited_link)| {
+                describe_split(reader, own_key, &split, awaited_link)
+            })?;
+            Ok(Page { items: items.into_iter().collect::<Result<_, _>>()?, next_cursor })
+        };
+        self.read_ledger(read_page).await
+    }
 }
 
 fn describe_split(
@@ -97,7 +87,7 @@ fn describe_split(
     own_key: PublicKey,
     split: &Split,
     awaited_link: Option<LinkId>,
-) -> Result<SplitItem, ApiError> {
+) -> Result<SplitItem, ServiceError> {
     let (mut net_change, mut edges) = (Amount::ZERO, Vec::new());
     for (edge, direction, change) in
         [(split.upstream, Direction::Payable, split.amount), (split.downstream, Direction::Receivable, -split.amount)]
@@ -134,7 +124,7 @@ fn describe_edge(
     own_key: PublicKey,
     edge: SplitEdge,
     cancel_direction: Direction,
-) -> Result<Option<EdgeItem>, ApiError> {
+) -> Result<Option<EdgeItem>, ServiceError> {
     let Some(record) = reader.read_trustline(edge.link)? else { return Ok(None) };
     let history = FirmHistory::read(reader, edge.link, [own_key, record.peer_key], record.state.head.entry_count)?;
     let mut entries = reader.read_confirmed_entries(edge.link, edge.reserve_sequence, 1)?;

@@ -1,8 +1,7 @@
 //! Documents that are queued, and queued documents that were refused later.
 
-use axum::extract::State;
-use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
+use sinbrook_client::api::{ErrorDetail, QueueReason};
 use sinbrook_formats::calendar::to_timestamp;
 use sinbrook_protocol::ledger::{
     Document, DocumentBody, DocumentKind, HoldReason, PendingView, Rejection, WithdrawError,
@@ -12,15 +11,14 @@ use sinbrook_protocol::storage::Refusal;
 use sinbrook_protocol::{Amount, Node, TrustlineId};
 use sinbrook_reports::attention::ForcedWithdrawal;
 use sinbrook_reports::settings::SettingChanges;
-use sinbrook_reports::{Direction, PeerReference};
-use sinbrook_service::explain_refusal;
+use sinbrook_reports::{Direction, Page, PeerReference, Search};
 use sinbrook_store::local_settings::LocalSettings;
 use utoipa::{IntoParams, ToSchema};
-use utoipa_axum::router::OpenApiRouter;
-use utoipa_axum::routes;
 
-use super::trustlines::build_peer_reference;
-use super::{ApiError, AppState, ErrorDetail, Json, Page, PageQuery, Path, Query, QueueReason, Search};
+use crate::error::explain_refusal;
+use crate::links::{build_peer_reference, find_link};
+use crate::receipt::find_queue_reason;
+use crate::{ErrorCode, PageQuery, Service, ServiceError};
 
 /// The refusals that one turn of the engine filters.
 const REFUSAL_CHUNK_SIZE: usize = 1024;
@@ -118,7 +116,7 @@ impl UnsavedDocument {
 
 /// A document in the outbox.
 #[derive(Serialize, ToSchema)]
-struct QueuedDocument {
+pub struct QueuedDocument {
     #[serde(flatten)]
     document: UnsavedDocument,
     reason: QueueReason,
@@ -128,7 +126,7 @@ struct QueuedDocument {
 
 /// A queued document that its trustline refused.
 #[derive(Serialize, ToSchema)]
-pub(super) struct RefusedDocument {
+pub struct RefusedDocument {
     #[serde(flatten)]
     document: UnsavedDocument,
     #[schema(value_type = String, format = DateTime)]
@@ -137,9 +135,10 @@ pub(super) struct RefusedDocument {
     error: ErrorDetail,
 }
 
+/// Selects unsaved documents.
 #[derive(Clone, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct DocumentFilter {
+pub struct DocumentFilter {
     /// Lists only the documents of this trustline.
     #[param(value_type = Option<String>)]
     trustline_id: Option<TrustlineId>,
@@ -156,135 +155,96 @@ impl DocumentFilter {
     }
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-struct KindFilter {
-    /// With `false`, invoices are left out.
-    invoices: Option<bool>,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-struct WithdrawQuery {
-    /// Also withdraws a document that an absent peer may have. If it has, the document still becomes saved, and
-    /// is an attention item.
-    #[serde(default)]
-    force: bool,
-}
-
-pub(super) fn build_router() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new()
-        .routes(routes!(list_outbox))
-        .routes(routes!(withdraw_document))
-        .routes(routes!(list_refusals))
-        .routes(routes!(dismiss_refusal))
-}
-
-/// List the documents that are not saved yet, in order for each trustline
-#[utoipa::path(get, path = "/v1/outbox", tag = "documents", params(PageQuery, DocumentFilter, KindFilter),
-    responses((status = 200, body = Page<QueuedDocument>)))]
-async fn list_outbox(
-    State(state): State<AppState>,
-    Query(page): Query<PageQuery>,
-    Query(filter): Query<DocumentFilter>,
-    Query(kinds): Query<KindFilter>,
-) -> Result<Json<Page<QueuedDocument>>, ApiError> {
-    let local_settings = state.local_settings.get();
-    let read_page = move |node: &Node| {
-        let documents = node
-            .iter_links()
-            .flat_map(|link| node.list_outbox(link).map(move |pending| (node.get_trustline(link), pending)))
-            .filter(|(_, pending)| {
-                kinds.invoices != Some(false) || pending.document.get_kind() != DocumentKind::Invoice
+impl Service {
+    /// Returns a page of the queued documents that pass `filter`, in order for each trustline.
+    pub async fn list_outbox(
+        &self,
+        filter: DocumentFilter,
+        includes_invoices: bool,
+        page: PageQuery,
+    ) -> Result<Page<QueuedDocument>, ServiceError> {
+        let local_settings = self.local_settings.get();
+        let read_page = move |node: &Node| {
+            let documents = node
+                .iter_links()
+                .flat_map(|link| node.list_outbox(link).map(move |pending| (node.get_trustline(link), pending)))
+                .filter(|(_, pending)| includes_invoices || pending.document.get_kind() != DocumentKind::Invoice)
+                .filter(|(trustline, pending)| filter.is_match(trustline, pending.document));
+            page.select_page(documents, |(trustline, PendingView { position, document, reason, can_withdraw, .. })| {
+                let document = UnsavedDocument::new(position, &trustline, &local_settings, document);
+                QueuedDocument { document, reason: find_queue_reason(reason, &trustline), can_withdraw }
             })
-            .filter(|(trustline, pending)| filter.is_match(trustline, pending.document));
-        page.select_page(documents, |(trustline, PendingView { position, document, reason, can_withdraw, .. })| {
-            let document = UnsavedDocument::new(position, &trustline, &local_settings, document);
-            QueuedDocument { document, reason: QueueReason::new(reason, &trustline), can_withdraw }
-        })
-    };
-    state.engine.read(read_page).await.map(Json)
-}
+        };
+        self.engine.read(read_page).await
+    }
 
-/// Withdraw a queued document that was never sent
-#[utoipa::path(delete, path = "/v1/trustlines/{id}/outbox/{item_id}", tag = "documents",
-    params(("id" = String, Path), ("item_id" = String, Path), WithdrawQuery),
-    responses((status = 204), (status = 409, description = "`already_sent`", body = super::ErrorBody)))]
-async fn withdraw_document(
-    State(state): State<AppState>,
-    Path((id, position)): Path<(TrustlineId, u64)>,
-    Query(query): Query<WithdrawQuery>,
-) -> Result<StatusCode, ApiError> {
-    let withdraw = move |node: &mut Node| {
-        let link = state.links.find_link(node, id)?;
-        let pending = node.list_outbox(link).find(|pending| pending.position == position && !pending.can_withdraw);
-        let withdrawal = pending.map(|PendingView { document, .. }| ForcedWithdrawal {
-            trustline_id: id,
-            kind: document.get_kind(),
-            number: document.number.clone(),
-            amount: document.get_amount().filter(|_| document.get_kind() != DocumentKind::Hold),
-        });
-        match node.withdraw_document(link, position, query.force) {
-            Ok(()) => Ok(withdrawal),
-            Err(error @ WithdrawError::NotQueued) => Err(ApiError::not_found(error)),
-            Err(error) => Err(ApiError::new(StatusCode::CONFLICT, "already_sent", error)),
+    /// Withdraws the queued document at `position` of trustline `id`. With `is_forced`, an absent peer may have it.
+    pub async fn withdraw_document(&self, id: TrustlineId, position: u64, is_forced: bool) -> Result<(), ServiceError> {
+        let withdraw = move |node: &mut Node| {
+            let link = find_link(node, id)?;
+            let pending = node.list_outbox(link).find(|pending| pending.position == position && !pending.can_withdraw);
+            let withdrawal = pending.map(|PendingView { document, .. }| ForcedWithdrawal {
+                trustline_id: id,
+                kind: document.get_kind(),
+                number: document.number.clone(),
+                amount: document.get_amount().filter(|_| document.get_kind() != DocumentKind::Hold),
+            });
+            match node.withdraw_document(link, position, is_forced) {
+                Ok(()) => Ok(withdrawal),
+                Err(error @ WithdrawError::NotQueued) => Err(ServiceError::not_found(error)),
+                Err(error) => Err(ServiceError::new(ErrorCode::AlreadySent, error)),
+            }
+        };
+        let withdrawal = self.engine.update(withdraw).await?;
+        if let Some(withdrawal) = withdrawal {
+            let add_withdrawal = move |local_settings: &mut LocalSettings| {
+                local_settings.add_forced_withdrawal(withdrawal);
+                Ok::<_, ServiceError>(())
+            };
+            self.local_settings.update(add_withdrawal).await?;
         }
-    };
-    let withdrawal = state.engine.update(withdraw).await?;
-    if let Some(withdrawal) = withdrawal {
-        let add_withdrawal = move |local_settings: &mut LocalSettings| {
-            local_settings.add_forced_withdrawal(withdrawal);
-            Ok::<_, ApiError>(())
-        };
-        state.local_settings.update(add_withdrawal).await?;
+        self.engine.store_decisions().await;
+        Ok(())
     }
-    state.engine.store_decisions().await;
-    Ok(StatusCode::NO_CONTENT)
-}
 
-/// Remove a refusal from the list
-#[utoipa::path(delete, path = "/v1/refusals/{id}", tag = "documents", params(("id" = String, Path)),
-    responses((status = 204)))]
-async fn dismiss_refusal(State(state): State<AppState>, Path(id): Path<i64>) -> Result<StatusCode, ApiError> {
-    let found = state.read_ledger(move |reader| Ok(reader.read_refusals(Some(id.saturating_add(1)), 1)?)).await?;
-    if found.first().is_none_or(|(found_id, _)| *found_id != id) {
-        return Err(ApiError::not_found(format!("there is no refusal {id}")));
+    /// Removes refusal `id` from the list.
+    pub async fn dismiss_refusal(&self, id: i64) -> Result<(), ServiceError> {
+        let found = self.read_ledger(move |reader| Ok(reader.read_refusals(Some(id.saturating_add(1)), 1)?)).await?;
+        if found.first().is_none_or(|(found_id, _)| *found_id != id) {
+            return Err(ServiceError::not_found(format!("there is no refusal {id}")));
+        }
+        self.engine.update(move |node| node.dismiss_refusal(id)).await;
+        Ok(())
     }
-    state.engine.update(move |node| node.dismiss_refusal(id)).await;
-    Ok(StatusCode::NO_CONTENT)
-}
 
-/// List the queued documents that were refused, newest first
-///
-/// They are not sent again. Remove the cause, and issue them again under the same number, which takes them off this
-/// list.
-#[utoipa::path(get, path = "/v1/refusals", tag = "documents", params(PageQuery, DocumentFilter),
-    responses((status = 200, body = Page<RefusedDocument>)))]
-async fn list_refusals(
-    State(state): State<AppState>,
-    Query(page): Query<PageQuery>,
-    Query(filter): Query<DocumentFilter>,
-) -> Result<Json<Page<RefusedDocument>>, ApiError> {
-    let (mut before_id, limit) = (page.parse_cursor()?, page.get_limit()?);
-    let mut matches: Vec<(i64, RefusedDocument)> = Vec::new();
-    while matches.len() <= limit {
-        let chunk = state.read_ledger(move |reader| Ok(reader.read_refusals(before_id, REFUSAL_CHUNK_SIZE)?)).await?;
-        let Some(&(last_id, _)) = chunk.last() else { break };
-        before_id = Some(last_id);
-        let (filter, local_settings) = (filter.clone(), state.local_settings.get());
-        let describe_matches = move |node: &Node| {
-            let is_match =
-                |(_, refusal): &(_, Refusal)| filter.is_match(&node.get_trustline(refusal.link), &refusal.document);
-            describe_refusals(node, &local_settings, chunk.into_iter().filter(is_match))
-        };
-        matches.extend(state.engine.read(describe_matches).await);
+    /// Returns a page of the unresolved refusals that pass `filter`, newest first.
+    pub async fn list_refusals(
+        &self,
+        filter: DocumentFilter,
+        page: PageQuery,
+    ) -> Result<Page<RefusedDocument>, ServiceError> {
+        let (mut before_id, limit) = (page.parse_cursor()?, page.get_limit()?);
+        let mut matches: Vec<(i64, RefusedDocument)> = Vec::new();
+        while matches.len() <= limit {
+            let chunk =
+                self.read_ledger(move |reader| Ok(reader.read_refusals(before_id, REFUSAL_CHUNK_SIZE)?)).await?;
+            let Some(&(last_id, _)) = chunk.last() else { break };
+            before_id = Some(last_id);
+            let (filter, local_settings) = (filter.clone(), self.local_settings.get());
+            let describe_matches = move |node: &Node| {
+                let is_match =
+                    |(_, refusal): &(_, Refusal)| filter.is_match(&node.get_trustline(refusal.link), &refusal.document);
+                describe_refusals(node, &local_settings, chunk.into_iter().filter(is_match))
+            };
+            matches.extend(self.engine.read(describe_matches).await);
+        }
+        let next_cursor = matches.get(limit).map(|(id, _)| (id + 1).to_string());
+        Ok(Page { items: matches.into_iter().take(limit).map(|(_, item)| item).collect(), next_cursor })
     }
-    let next_cursor = matches.get(limit).map(|(id, _)| (id + 1).to_string());
-    Ok(Json(Page { items: matches.into_iter().take(limit).map(|(_, item)| item).collect(), next_cursor }))
 }
 
 /// Returns those of `refusals` that are not resolved, with their ids.
-pub(super) fn describe_refusals(
+pub(crate) fn describe_refusals(
     node: &Node,
     local_settings: &LocalSettings,
     refusals: impl IntoIterator<Item = (i64, Refusal)>,
@@ -305,6 +265,6 @@ fn describe_refusal(node: &Node, local_settings: &LocalSettings, id: i64, refusa
     RefusedDocument {
         document: UnsavedDocument::new(id, &trustline, local_settings, &refusal.document),
         refused_at: to_timestamp(refusal.refused_at),
-        error: ApiError::from(explain_refusal(&trustline, refusal.rejection.into(), false)).detail,
+        error: explain_refusal(&trustline, refusal.rejection.into(), false).into(),
     }
 }

@@ -1,18 +1,14 @@
 //! The unnamed file in the data directory that holds a download until its client has read it.
 
 use std::fs::File;
-use std::io::{self, Seek, Write};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use axum::body::Body;
-use axum::http::header;
-use axum::response::{IntoResponse, Response};
-use futures_util::StreamExt;
 use sinbrook_platform::disk::read_free_bytes;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
-use tokio_util::io::ReaderStream;
+use tokio::sync::oneshot;
 
-pub(super) const CHUNK_BYTES: usize = 256 << 10;
+/// The size in which a download is written and sent.
+pub const CHUNK_BYTES: usize = 256 << 10;
 
 /// A download of more than one chunk leaves this much of the disk to the ledger, whose failed write stops the node.
 const MIN_FREE_BYTES: u64 = 64 << 20;
@@ -53,16 +49,4 @@ impl<T> Write for SpoolWriter<'_, T> {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
-}
-
-/// Returns a response with all of `file`, which holds `permit` until it ends. `Content-Length` lets a client detect a
-/// broken connection with any version of HTTP.
-pub(in crate::api) fn send_file(mut file: File, permit: OwnedSemaphorePermit) -> io::Result<Response> {
-    file.rewind()?;
-    let headers = [(header::CONTENT_LENGTH, file.metadata()?.len().to_string())];
-    let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(file), CHUNK_BYTES);
-    let hold_permit = move |_: &_| {
-        let _permit = &permit;
-    };
-    Ok((headers, Body::from_stream(chunks.inspect(hold_permit))).into_response())
 }

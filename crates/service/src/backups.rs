@@ -1,20 +1,20 @@
-//! Writes a backup into `backup_directory` each day, and deletes the old ones.
+//! Writes a backup on request, and one into `backup_directory` each day.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
 use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::Offset;
-use serde::{Deserialize, Serialize};
+use sinbrook_client::api::BackupStatus;
 use sinbrook_platform::files::{PARTIAL_PREFIX, attach_path, build_private_options};
 use sinbrook_protocol::{Node, PublicKey, Signer};
 use sinbrook_store::DirectoryError;
 use sinbrook_store::backup::{Encryption, create_temporary_backup};
-use utoipa::ToSchema;
 
-use crate::api::AppState;
+use crate::{Service, ServiceError};
 
 const BACKUP_INTERVAL: Duration = Duration::from_hours(24);
 /// How often the node looks whether a backup is due. The wall clock can step, as after a suspension.
@@ -22,33 +22,36 @@ const CHECK_INTERVAL: Duration = Duration::from_mins(10);
 const KEPT_COUNT: usize = 14;
 const TIME_FORMAT: &str = "%Y-%m-%dT%H%M%SZ.backup";
 
-/// The state of the daily backups.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
-pub struct BackupStatus {
-    /// When the newest one in `backup_directory` was written.
-    #[schema(value_type = Option<String>, format = DateTime)]
-    pub written_at: Option<Timestamp>,
-    /// Why the last attempt has failed. The node tries again every ten minutes.
-    pub error: Option<String>,
-}
+impl Service {
+    /// Returns a backup in an unnamed file.
+    pub async fn create_backup(&self) -> Result<fs::File, ServiceError> {
+        self.engine.flush().await;
+        let directory = self.data_directory.clone();
+        let create_file = move || create_temporary_backup(&directory, &directory, Encryption::OncePhraseIsKnown);
+        let backup = tokio::task::spawn_blocking(create_file).await.map_err(ServiceError::internal)?;
+        // This waits for a key replacement in progress and then fails, because the file may have the new secrets.
+        self.local_settings.run_exclusively(|_| Ok::<_, ServiceError>(())).await?;
+        Ok(backup.map_err(ServiceError::internal)?.into_file())
+    }
 
-/// Keeps the backups in `directory` current until the node stops.
-pub(crate) async fn follow_backup_schedule(state: AppState, directory: PathBuf) {
-    loop {
-        // The backups of a node that has lost data must not push out those that have it.
-        let is_restored = state.engine.read_uncommitted(Node::is_restored).await;
-        let (data_directory, directory, key) =
-            (state.data_directory.clone(), directory.clone(), state.identity.get_public_key());
-        let update = move || {
-            let result = if is_restored { Ok(()) } else { write_due_backup(&data_directory, &directory, key) };
-            let written_at = list_backups(&directory, key).ok().and_then(|backups| Some(backups.last()?.0));
-            BackupStatus { written_at, error: result.err().map(|error| error.to_string()) }
-        };
-        if let Ok(status) = tokio::task::spawn_blocking(update).await {
-            status.error.iter().for_each(|error| tracing::warn!("cannot write the daily backup: {error}"));
-            state.backup_status.send_replace(Some(status));
+    /// Keeps the backups in `directory` current until the node stops.
+    pub(crate) async fn follow_backup_schedule(self: Arc<Self>, directory: PathBuf) {
+        loop {
+            // The backups of a node that has lost data must not push out those that have it.
+            let is_restored = self.engine.read_uncommitted(Node::is_restored).await;
+            let (data_directory, directory, key) =
+                (self.data_directory.clone(), directory.clone(), self.identity.get_public_key());
+            let update = move || {
+                let result = if is_restored { Ok(()) } else { write_due_backup(&data_directory, &directory, key) };
+                let written_at = list_backups(&directory, key).ok().and_then(|backups| Some(backups.last()?.0));
+                BackupStatus { written_at, error: result.err().map(|error| error.to_string()) }
+            };
+            if let Ok(status) = tokio::task::spawn_blocking(update).await {
+                status.error.iter().for_each(|error| tracing::warn!("cannot write the daily backup: {error}"));
+                self.backup_status.send_replace(Some(status));
+            }
+            tokio::time::sleep(CHECK_INTERVAL).await;
         }
-        tokio::time::sleep(CHECK_INTERVAL).await;
     }
 }
 

@@ -1,0 +1,111 @@
+//! The lists that derive from the ledger.
+
+use serde::Serialize;
+use sinbrook_formats::calendar::read_wall_clock;
+use sinbrook_protocol::node::PeerClearing;
+use sinbrook_protocol::{Node, Signer, TrustlineId};
+use sinbrook_reports::attention::{self, AttentionFilter, AttentionItem, NodeStatus};
+use sinbrook_reports::{Cursor, LedgerReader, LinkStatus, Page, PeerOutage, ReportError, Snapshot, Trustline};
+use sinbrook_store::database::Reader;
+use utoipa::ToSchema;
+
+use crate::links::may_lack_trustlines;
+use crate::{PageQuery, Service, ServiceError};
+
+/// A page that says whether it may be incomplete.
+#[derive(Serialize, ToSchema)]
+pub struct CheckedPage<T> {
+    #[serde(flatten)]
+    pub(crate) page: T,
+    /// The number of covered trustlines that have not compared their log with the peer's since this node started.
+    /// After a restore from an old backup they may lack entries.
+    stale_trustline_count: usize,
+}
+
+impl Service {
+    /// Runs `list` with the cursor and the limit of `page`. The page covers `trustline_id`, or all trustlines.
+    pub async fn read_report_page<T: Send + 'static>(
+        &self,
+        page: PageQuery,
+        trustline_id: Option<TrustlineId>,
+        list: impl Fn(&Snapshot, &dyn LedgerReader, Option<Cursor>, usize) -> Result<T, ReportError> + Send + 'static,
+    ) -> Result<CheckedPage<T>, ServiceError> {
+        let (cursor, limit) = (page.parse_cursor()?, page.get_limit()?);
+        let local_settings = self.local_settings.get();
+        let count_stale_trustlines = move |node: &Node| {
+            let views = node.iter_links().map(|link| node.get_trustline(link));
+            let covered = views.filter(|view| !view.has_caught_up && trustline_id.is_none_or(|id| id == view.id));
+            covered
+                .filter(|view| !local_settings.write_offs.contains_key(&view.id))
+                .map(|view| {
+                    LinkStatus::from_view(view, node.find_link(view.id).is_some_and(|link| node.is_log_current(link)))
+                })
+                .filter(|status| status.is_stale)
+                .count()
+                .max((trustline_id.is_none() && node.iter_links().next().is_none() && may_lack_trustlines(node)).into())
+        };
+        let (books, stale_trustline_count) =
+            (self.books.clone(), self.engine.read_uncommitted(count_stale_trustlines).await);
+        let query = move |ledger: &Reader| {
+            let page = books.run_query(ledger, |snapshot| list(snapshot, ledger, cursor, limit))?;
+            Ok(CheckedPage { page, stale_trustline_count })
+        };
+        self.read_ledger(query).await
+    }
+
+    /// Returns up to `limit` attention items that pass `filter` and follow `cursor`.
+    pub async fn list_attention(
+        &self,
+        filter: AttentionFilter,
+        cursor: Option<Cursor>,
+        limit: usize,
+    ) -> Result<Page<AttentionItem>, ServiceError> {
+        let (own_key, statuses) = (self.identity.get_public_key(), self.read_link_statuses().await);
+        let is_restored = self.engine.read_uncommitted(Node::is_restored).await;
+        let (local_settings, duplicate_detected_at) =
+            (self.local_settings.get(), *self.endpoint.duplicate_detected_at.borrow());
+        let query = move |ledger: &Reader| {
+            let node = NodeStatus {
+                now: read_wall_clock(),
+                is_restored,
+                duplicate_detected_at,
+                withdrawals: &local_settings.forced_withdrawals,
+            };
+            let mut trustlines = Trustline::from_records(own_key, ledger.read_trustlines()?);
+            Trustline::set_account_codes(&mut trustlines, &local_settings.account_codes);
+            Ok(attention::list_attention(ledger, &trustlines, &statuses, node, &filter, cursor, limit)?)
+        };
+        self.read_ledger(query).await
+    }
+
+    /// Returns the status of every link, indexed by link.
+    pub(crate) async fn read_link_statuses(&self) -> Vec<LinkStatus> {
+        let (local_settings, peers) = (self.local_settings.get(), self.endpoint.peers.clone());
+        let now = self.engine.read_time();
+        let read_status = move |node: &Node, link| {
+            let view = node.get_trustline(link);
+            let connection = (!view.is_connected).then(|| peers.get_connection(view.record.peer_key));
+            LinkStatus {
+                absence: connection
+                    .map(|status| PeerOutage { since: status.since, cause: status.message.unwrap_or_default() }),
+                lost_entry_count: node.find_lost_entry_count(link),
+                only_relay: peers.find_only_relay(view.record.peer_key),
+                block_note: local_settings.find_block(&view).and_then(|block| block.note.clone()),
+                is_written_off: local_settings.write_offs.contains_key(&view.id),
+                has_other_version: node.get_peer_clearing(link) == Some(PeerClearing::OtherVersion),
+                clock_difference: node.get_clock_difference(now, link),
+                peer_clock_lag: node.get_peer_clock_lag(now, link),
+                is_set_off_paused: node.is_set_off_paused(link),
+                ..LinkStatus::from_view(view, node.is_log_current(link))
+            }
+        };
+        let read_statuses = move |node: &Node| {
+            let mut statuses: Vec<_> = node.iter_links().map(|link| read_status(node, link)).collect();
+            for reservation in node.list_reservations(now) {
+                statuses[reservation.link.get_index()].reservations.push(reservation);
+            }
+            statuses
+        };
+        self.engine.read_uncommitted(read_statuses).await
+    }
+}
