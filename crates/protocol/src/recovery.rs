@@ -214,6 +214,21 @@ impl RecoveryKey {
         self.open(&[], bytes)
     }
 
+    /// Decrypts a segment that `holder` stores. Returns the peer's key and the first and last head of each run of entries.
+    pub fn list_log_parts(&self, holder: PublicKey, bytes: &[u8]) -> Vec<(PublicKey, [Head; 2])> {
+        let find_part = |item| match item {
+            Item::Entries(peer_key, LogPart { start, entries, .. }) => {
+                Some((peer_key, [start, entries.iter().fold(start, |head, (entry, _)| head.chain_entry(entry))]))
+            }
+            _ => None,
+        };
+        self.open::<Segment>(&holder.0, bytes)
+            .into_iter()
+            .flat_map(|segment| segment.items)
+            .filter_map(find_part)
+            .collect()
+    }
+
     fn build_cipher(&self) -> XChaCha20Poly1305 {
         XChaCha20Poly1305::new(&self.0.into())
     }

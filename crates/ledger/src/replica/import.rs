@@ -12,6 +12,11 @@ impl Replica {
         matches!(self.phase, Phase::Disconnected | Phase::Connected)
     }
 
+    /// Returns whether `entries` replace no entry of the tail, which the follower may have acknowledged since a loss.
+    pub fn matches_tail<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> bool {
+        self.tail.iter().zip(entries).all(|(own, entry)| own.stored.entry == *entry)
+    }
+
     /// Appends and confirms `entries`, which continue the confirmed log and lead to `peer_head`, if that is given.
     pub fn import_entries(
         &mut self,
@@ -58,8 +63,8 @@ impl Replica {
         self.outbox.get(position).filter(|pending| pending.is_stored).map(|pending| &pending.record)
     }
 
-    /// Queues `record` at outbox `position`. The recovery record is newer than any entry that precedes that position, so
-    /// only a later entry makes the document outdated.
+    /// Queues `record` at outbox `position`. A complete recovery record is newer than any entry that precedes that
+    /// position, so without `precedes_missing_entries` only a later entry makes the document outdated.
     pub fn import_document(&mut self, position: u64, mut record: OutboxRecord, effects: &mut dyn Effects) {
         // A client may have repeated the document in another run, at another position.
         let document = &record.submission.document;
@@ -71,7 +76,6 @@ impl Replica {
             return;
         }
         self.outbox.remove(position);
-        record.precedes_missing_entries = false;
         record.is_outdated |= self.has_caught_up;
         effects.write_queued_document(self.connection.link, position, record.clone());
         self.outbox.insert(record, Some(position));

@@ -18,7 +18,7 @@ const MAX_TAIL_ENTRIES: usize = 4 * WINDOW_ENTRIES;
 /// An entry that the follower has not acknowledged.
 #[derive(Debug)]
 pub(super) struct TailEntry {
-    stored: StoredEntry,
+    pub stored: StoredEntry,
     /// The documents that its validation found, by key, so that confirming it looks up none.
     references: Vec<(DocumentKey, DocumentRecord)>,
 }

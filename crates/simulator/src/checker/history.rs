@@ -7,15 +7,32 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::ledger::Head;
 use sinbrook_protocol::{Amount, Time};
 
-use super::{LiftEdge, LiftKey, LogSummary, Promise, Violation};
+use super::{LiftEdge, LiftKey, LogSummary, MAX_HARMLESS_OUTAGE, Promise, Violation};
 
 /// The faults of a run, as far as the promises depend on them. The default value is a run without faults.
 #[derive(Clone, Debug, Default)]
 pub struct FaultHistory {
     /// The firms that may have been unreachable past a deadline. Only they may be split.
     pub unreachable_firms: BTreeSet<u32>,
+    /// The two ends of each trustline that may have lost entries with both disks. A lift can lack its edge there.
+    pub lost_trustlines: Vec<[u32; 2]>,
     /// When the last fault ended, on the clock that books entries.
     pub healed_at: Time,
+}
+
+impl FaultHistory {
+    /// Returns how much longer a lift among `firms` with `edge_count` edges may stay open. No signal passes a lost edge,
+    /// so such a lift has the two deadline periods of P4.
+    pub fn get_lost_edge_delay(
+        &self,
+        mut firms: impl Iterator<Item = u32>,
+        edge_count: usize,
+        hop_count: u16,
+    ) -> Duration {
+        let may_lack_edge = edge_count < hop_count.into()
+            && firms.any(|firm| self.lost_trustlines.iter().any(|ends| ends.contains(&firm)));
+        2 * u32::from(may_lack_edge) * (MAX_HARMLESS_OUTAGE + Duration::from_mins(20) * hop_count.into())
+    }
 }
 
 /// A firm whose net position one lift changed.
@@ -105,8 +122,10 @@ impl HistoryReport {
             .collect();
         edges.sort_unstable_by_key(|edge| (edge.details.lift, edge.details.position, edge.upstream));
         for lift_edges in edges.chunk_by(|first, second| first.details.lift == second.details.lift) {
-            self.check_loop(lift_edges);
-            if self.check_resolution(lift_edges, faults.healed_at) {
+            self.check_loop(lift_edges, &faults.lost_trustlines);
+            let firms = lift_edges.iter().flat_map(|edge| [edge.upstream, edge.downstream]);
+            let delay = faults.get_lost_edge_delay(firms, lift_edges.len(), lift_edges[0].details.hop_count);
+            if self.check_resolution(lift_edges, faults.healed_at + delay) {
                 self.check_atomicity(lift_edges, &faults.unreachable_firms);
             }
         }
@@ -135,12 +154,24 @@ impl HistoryReport {
     }
 
     /// Checks that the edges are one path with one amount, which is a whole loop if any edge committed.
-    fn check_loop(&mut self, edges: &[Edge]) {
+    fn check_loop(&mut self, edges: &[Edge], lost_trustlines: &[[u32; 2]]) {
         let (first, last) = (&edges[0], &edges[edges.len() - 1]);
         let &LiftEdge { lift, amount, hop_count, .. } = first.details;
-        let is_path = edges.iter().enumerate().all(|(index, edge)| usize::from(edge.details.position) == index)
-            && edges.windows(2).all(|pair| pair[0].downstream == pair[1].upstream);
-        let is_loop = edges.len() == usize::from(hop_count) && last.downstream == first.upstream;
+        let is_lost = |from, to| lost_trustlines.iter().any(|ends| *ends == [from, to] || *ends == [to, from]);
+        let is_next = |earlier: &Edge, later: &Edge| {
+            let distance = i32::from(later.details.position) - i32::from(earlier.details.position);
+            match distance.rem_euclid(hop_count.into()) {
+                1 => earlier.downstream == later.upstream,
+                2 => is_lost(earlier.downstream, later.upstream),
+                _ => false,
+            }
+        };
+        let follows_lost_edge =
+            first.details.position == 1 && lost_trustlines.iter().any(|ends| ends.contains(&first.upstream));
+        let is_path = last.details.position < hop_count
+            && (first.details.position == 0 || follows_lost_edge)
+            && edges.windows(2).all(|pair| is_next(&pair[0], &pair[1]));
+        let is_loop = is_path && is_next(last, first);
         let has_commit = edges.iter().any(|edge| edge.details.is_committed());
         let problem = if edges.iter().any(|edge| (edge.details.amount, edge.details.hop_count) != (amount, hop_count)) {
             "has edges with different amounts or hop counts"
@@ -148,7 +179,7 @@ impl HistoryReport {
             "has edges that are not one path from position 0"
         } else if !is_loop && has_commit {
             "committed an edge without a closed loop"
-        } else if has_commit && 2 * edges.iter().filter(|edge| edge.details.is_restore).count() >= edges.len() {
+        } else if has_commit && 2 * edges.iter().filter(|edge| edge.details.is_restore).count() >= hop_count.into() {
             "does not cancel more edges than it restores"
         } else {
             return;

@@ -8,7 +8,7 @@ use sinbrook_protocol::node::{DuplicateProof, InstanceId};
 use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_protocol::{Time, TrustlineId};
 
-use super::fault::CrashKind;
+use super::fault::{CrashKind, Lie};
 
 /// An input of one host. Events are ordered by values that do not depend on the number of threads.
 pub(super) struct Event {
@@ -41,6 +41,7 @@ pub(super) enum Input {
     /// The owner ends restored mode.
     ConfirmRestore,
     SetKeyPolicy(TrustlineId, Box<KeyPolicy>),
+    SetLie(Option<Lie>),
     SetSyncTime(Duration),
     StepWallClock(i64),
     Pause(Duration),

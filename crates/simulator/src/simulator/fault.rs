@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use sinbrook_protocol::Time;
-use sinbrook_protocol::ledger::KeyPolicy;
+use sinbrook_protocol::ledger::{Head, KeyPolicy};
 
 use super::Simulation;
 use super::event::Input;
@@ -49,12 +49,35 @@ pub enum FaultKind {
     ResetConnection(u32, u32),
     /// The first firm blocks the key of the second, and unblocks it when the fault ends.
     BlockKey(u32, u32),
+    /// The firm lies to the owners of the recovery records that it holds. Its connections break when the fault ends.
+    LyingHolder(u32, Lie),
     /// Each sync takes this long.
     SlowDisk(u32, Duration),
     /// The wall clock steps by this many microseconds. The protocol clock follows at the next restart.
     ClockStep(u32, i64),
     /// The wall clock steps by this many microseconds, and is corrected when the fault ends.
     WrongClock(u32, i64),
+}
+
+/// How a holder answers an owner who asks for its recovery record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lie {
+    /// It says that it stores nothing.
+    DeniesRecord,
+    /// It never answers a fetch.
+    WithholdsSegments,
+    /// It changes every segment but the first of an answer.
+    AltersSegments,
+    /// It returns its first segment without end.
+    RepeatsSegment,
+    /// It returns only the first half of each answer.
+    OmitsSegments,
+}
+
+impl Lie {
+    /// All lies.
+    pub const ALL: [Self; 5] =
+        [Self::DeniesRecord, Self::WithholdsSegments, Self::AltersSegments, Self::RepeatsSegment, Self::OmitsSegments];
 }
 
 /// How a process ends. A write that is in flight is lost or complete, at random.
@@ -144,6 +167,11 @@ impl Simulation {
                     self.schedule(firm, time, Input::SetKeyPolicy(trustline, Box::new(policy)));
                 }
             }
+            FaultKind::LyingHolder(firm, lie) => {
+                self.schedule(firm, start, Input::SetLie(Some(lie)));
+                self.schedule(firm, end, Input::SetLie(None));
+                (0..self.get_peers(firm).len() as u32).for_each(|slot| self.schedule(firm, end, Input::Reset(slot)));
+            }
             FaultKind::SlowDisk(firm, sync_time) => {
                 self.schedule(firm, start, Input::SetSyncTime(sync_time));
                 self.schedule(firm, end, Input::SetSyncTime(self.options.sync_time));
@@ -166,6 +194,26 @@ impl Simulation {
             host.backups.push(host.disk.lock().clone());
             host.backups.len() - 1
         })
+    }
+
+    /// Declares that the next lost disks of both `firms` may take entries of their trustline with them. The checker then
+    /// forgets the heads and answers of that time, and each client opens its side again if the log lacks that.
+    pub fn allow_lost_entries(&mut self, [first, second]: [u32; 2]) {
+        for (firm, peer) in [(first, second), (second, first)] {
+            let slot = self.get_slot(firm, peer) as usize;
+            self.scheduler.update_host(firm, |host| host.neighbours[slot].may_lose_entries = true);
+        }
+    }
+
+    /// Returns whether [`Simulation::allow_lost_entries`] was called for `firm` and `peer`.
+    pub fn may_lack_entries(&self, firm: u32, peer: u32) -> bool {
+        let neighbour = self.get_neighbour(firm, peer);
+        neighbour.may_lose_entries || neighbour.head_before_loss.is_some()
+    }
+
+    /// Returns the longest head that `firm` had shown for `peer` before the loss of [`Simulation::allow_lost_entries`].
+    pub fn get_head_before_loss(&self, firm: u32, peer: u32) -> Option<Head> {
+        self.get_neighbour(firm, peer).head_before_loss
     }
 
     /// Makes `firm` unblock `peer` now, and records the block as a fault since `start`.

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 pub use disk::Disk;
 use event::Input;
-pub use fault::{CrashKind, Fault, FaultKind};
+pub use fault::{CrashKind, Fault, FaultKind, Lie};
 use host::Host;
 pub use host::{Direction, Interceptor, Reply, Submission};
 pub use run::{load_workload, run_workload};

@@ -309,7 +309,8 @@ fn check_logs(workload: &Workload, summaries: &[LogSummary], start_time: Time, h
     let long_faults =
         workload.faults.iter().filter(|fault| Duration::from_millis(fault.duration_ms) > MAX_HARMLESS_OUTAGE);
     let unreachable_firms = long_faults.map(|fault| fault.firm as u32).collect();
-    let mut history = check_history(summaries, &FaultHistory { unreachable_firms, healed_at });
+    let mut history =
+        check_history(summaries, &FaultHistory { unreachable_firms, healed_at, ..FaultHistory::default() });
     let periods = workload.faults.iter().map(|fault| (fault.firm, fault.get_period(start_time)));
     let outages = Outages::new(periods, workload.trustlines.iter().map(|trustline| trustline.firms));
     history.violations.extend(outages.check_resolution(summaries, healed_at));

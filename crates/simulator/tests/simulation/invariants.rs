@@ -50,6 +50,10 @@ pub fn compute_optimum(simulation: &mut Simulation) -> Amount {
 pub fn check_at_rest(simulation: &Simulation, history: &HistoryReport) -> anyhow::Result<()> {
     let busy_firms =
         (0..simulation.get_firm_count()).filter(|&firm| simulation.get_node(firm).is_some_and(|node| !node.is_idle()));
+    let find_violation = |(firm, peer)| simulation.get_violation(firm, peer).map(|cause| (firm, peer, cause));
+    if let Some((firm, peer, cause)) = list_ends(simulation).into_iter().find_map(find_violation) {
+        bail!("violation: firm {firm} found one by the honest firm {peer}: {cause}");
+    }
     ensure!(
         simulation.is_idle(),
         "silence: the firms {:?} have timers, and the last frame is {:?} old; {:?}",
@@ -77,9 +81,6 @@ fn check_end(simulation: &Simulation, firm: u32, peer: u32) -> anyhow::Result<()
     let find_end = |firm, peer| simulation.get_node(firm).zip(simulation.get_link(firm, peer));
     let ((node, link), (peer_node, peer_link)) =
         find_end(firm, peer).zip(find_end(peer, firm)).context("recovery: a node or a trustline is missing")?;
-    if let Some(violation) = simulation.get_violation(firm, peer) {
-        bail!("violation: firm {firm} found one by the honest firm {peer}: {violation}");
-    }
     let view = node.get_trustline(link);
     ensure!(view.is_synced, "recovery: firm {firm} is not synced with firm {peer}");
     let is_confirmed = !node.is_restored() || !simulation.get_options().confirms_restores;
@@ -99,6 +100,12 @@ fn check_split_reports(simulation: &Simulation, history: &HistoryReport) -> anyh
         let disk = simulation.get_disk(firm);
         reported.extend(disk.get_splits().map(|split| (firm, LiftKey::from(split.lift_id), split.amount)));
     }
+    // The ends of a trustline that has lost entries cannot know of the edges that they have lost.
+    let has_all_entries = |&(firm, ..): &(u32, _, _)| {
+        simulation.get_peers(firm).into_iter().all(|peer| simulation.get_head_before_loss(firm, peer).is_none())
+    };
+    let [reported, expected] =
+        [reported, expected].map(|splits| Vec::from_iter(splits.into_iter().filter(has_all_entries)));
     ensure!(reported == expected, "split report: nodes report {reported:?}, and the logs have {expected:?}");
     Ok(())
 }

@@ -10,7 +10,7 @@ use sinbrook_protocol::ledger::{DocumentBody, KeyPolicy, Operation};
 use sinbrook_protocol::recovery::{LOG_UPLOAD_DELAY, RecoveryMessage};
 use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_protocol::{Amount, Node};
-use sinbrook_simulator::simulator::{CrashKind, Direction, FaultKind, Options, Simulation, build_invoice};
+use sinbrook_simulator::simulator::{CrashKind, Direction, FaultKind, Lie, Options, Simulation, build_invoice};
 
 use crate::campaign::get_seeds;
 use crate::invariants::REST_TIMEOUT;
@@ -84,11 +84,7 @@ enum Conduct {
     Away,
     /// It returns the record from before the owner's decisions.
     OldRecord,
-    DeniesRecord,
-    WithholdsSegments,
-    AltersSegments,
-    /// It returns its first segment without end.
-    RepeatsSegment,
+    Lies(Lie),
 }
 
 impl Conduct {
@@ -96,42 +92,18 @@ impl Conduct {
         Self::Honest,
         Self::Away,
         Self::OldRecord,
-        Self::DeniesRecord,
-        Self::WithholdsSegments,
-        Self::AltersSegments,
-        Self::RepeatsSegment,
+        Self::Lies(Lie::DeniesRecord),
+        Self::Lies(Lie::WithholdsSegments),
+        Self::Lies(Lie::AltersSegments),
+        Self::Lies(Lie::RepeatsSegment),
     ];
 
     fn start(self, simulation: &mut Simulation, holder: u32, backup: usize) {
-        let mut first_segments = None;
-        let lie = move |_, direction, peer, frame: &mut Frame| {
-            frame.messages.retain_mut(|message| {
-                let (Message::Recovery(message), Direction::Outgoing, OWNER) = (message, direction, peer) else {
-                    return true;
-                };
-                match (self, message) {
-                    (Self::DeniesRecord, RecoveryMessage::Inventory { locator, last_stamp, .. }) => {
-                        (*locator, *last_stamp) = (None, None)
-                    }
-                    (Self::WithholdsSegments, RecoveryMessage::Segments(_)) => return false,
-                    (Self::AltersSegments, RecoveryMessage::Segments(list)) => {
-                        list.iter_mut().skip(1).for_each(|bytes| bytes[30] ^= 1)
-                    }
-                    (Self::RepeatsSegment, RecoveryMessage::Segments(list)) => {
-                        *list = first_segments
-                            .get_or_insert_with(|| list.iter().take(1).cloned().collect::<Vec<_>>())
-                            .clone()
-                    }
-                    _ => {}
-                }
-                true
-            })
-        };
-        simulation.set_interceptor(holder, Some(Box::new(lie)));
         match self {
+            Self::Honest => {}
             Self::Away => simulation.start_fault(FaultKind::Crash(holder, CrashKind::Kill), 10 * MINUTE),
             Self::OldRecord => simulation.start_fault(FaultKind::Crash(holder, CrashKind::OldDisk(backup)), SECOND),
-            _ => {}
+            Self::Lies(lie) => simulation.start_fault(FaultKind::LyingHolder(holder, lie), DAY),
         }
     }
 }

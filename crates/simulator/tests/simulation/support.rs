@@ -93,7 +93,11 @@ impl SimulationExt for Simulation {
         let healed_at = self.get_faults().iter().map(Fault::get_end).max().unwrap_or_default();
         self.run_until(healed_at);
         self.run_until_idle(REST_TIMEOUT);
-        let faults = FaultHistory { unreachable_firms: unreachable_firms.iter().copied().collect(), healed_at };
+        let faults = FaultHistory {
+            unreachable_firms: unreachable_firms.iter().copied().collect(),
+            healed_at,
+            ..FaultHistory::default()
+        };
         let history = check_history(&self.summarize_logs(), &faults);
         if let Err(error) = check_at_rest(self, &history) {
             panic!("{error}, with {:?}", self.get_faults());

@@ -145,6 +145,7 @@ fn summarize_outages(outages: &[(usize, [Time; 2])]) -> FaultHistory {
     FaultHistory {
         unreachable_firms: late_outages.map(|&(firm, _)| firm as u32).collect(),
         healed_at: outages.iter().map(|(_, [_, end])| *end).max().unwrap_or_default(),
+        ..FaultHistory::default()
     }
 }
 

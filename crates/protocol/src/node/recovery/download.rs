@@ -32,6 +32,8 @@ pub(super) struct Download {
     /// The stamp of the last segment without entries, if this disk has not sent it.
     new_stamp: Option<Time>,
     has_snapshot: bool,
+    /// It has a segment that this node cannot use, so the earlier ones may be of any age.
+    is_damaged: bool,
     documents: Outbox,
     /// The outbox of a snapshot that has not ended.
     snapshot_keys: BTreeSet<(LinkId, u64)>,
@@ -136,6 +138,7 @@ impl Node {
             let is_next = |segment: &Segment| Some((segment.header.is_log, segment.header.stamp)) > download.position;
             let Some(segment) = segment.filter(is_next) else {
                 // They are damaged, forged or under another key. The next upload replaces them.
+                download.is_damaged = true;
                 self.finish_download(link, Download { has_snapshot: false, has_foreign_logs: true, ..*download });
                 return Ok(());
             };
@@ -209,7 +212,11 @@ impl Node {
             // The archive may not show the latest entries yet.
             let stored = self.effects.archive.read_entries(link, head.entry_count, 1).pop();
             return stored.is_none_or(|stored| stored.get_head() == head);
-        } else if head != own_head {
+        }
+        let entries = entries.split_off(known_count as usize);
+        if head != own_head
+            || !self.links[link.get_index()].replica.matches_tail(entries.iter().map(|(entry, _)| entry))
+        {
             return false;
         }
         if !self.links[link.get_index()].replica.can_import() {
@@ -218,15 +225,24 @@ impl Node {
         let state = &mut self.links[link.get_index()];
         let clocks = state.get_clocks(now, self.wall_clock_offset);
         // This node has accepted the same entries before. Were one invalid, the peer's log would decide.
-        let _invalid =
-            state.replica.import_entries(entries.split_off(known_count as usize), peer_head, clocks, &mut self.effects);
+        let _invalid = state.replica.import_entries(entries, peer_head, clocks, &mut self.effects);
         self.activate_link(link);
         self.process_effects(now);
         true
     }
 
     fn finish_download(&mut self, link: LinkId, download: Download) {
-        let Download { max_stamp, new_stamp, has_snapshot, documents, log_counts, has_foreign_logs, .. } = download;
+        let Download {
+            max_stamp,
+            new_stamp,
+            has_snapshot,
+            is_damaged,
+            mut documents,
+            log_counts,
+            has_foreign_logs,
+            ..
+        } = download;
+        documents.values_mut().for_each(|record| record.precedes_missing_entries = is_damaged);
         let log_counts = (!has_foreign_logs).then_some(log_counts);
         let prefix = format_log_count_prefix(link);
         if self.recovery.progress.contains_key(&link) {

@@ -354,7 +354,8 @@ impl Node {
     fn report_lost_disk(&mut self, link: LinkId) {
         let has_lost_disk = self.has_lost_disk(link);
         self.recovery.catching_up_links.extend(has_lost_disk.then_some(link));
-        if has_lost_disk && self.supports_recovery(link) {
+        // The connection may have ended before the peer had compared the logs too.
+        if (has_lost_disk || self.recovery.lost_counts.contains_key(&link)) && self.supports_recovery(link) {
             self.send_message(link, Message::Recovery(RecoveryMessage::LostDisk));
         }
     }

@@ -57,7 +57,7 @@ pub enum Reply {
     Pending,
     /// The node's answer.
     Answered(Result<DocumentState, SubmitError>),
-    /// The answer depended on the outbox, and the disk was lost afterwards.
+    /// The answer depended on the outbox and the disk was lost afterwards, or both ends have lost their disks.
     Voided,
 }
 
@@ -115,6 +115,23 @@ impl Host {
     fn schedule_retry(&mut self, index: usize) {
         let neighbour = &self.neighbours[self.submissions[index].slot as usize];
         self.schedule(neighbour.get_retry_time(self.down_until.max(self.now), RETRY_INTERVAL), Input::Submit(index));
+    }
+
+    /// Voids the answers on the trustline in `slot`, whose log may lose their entries, and repeats its opening.
+    pub(super) fn void_answers(&mut self, slot: u32) {
+        for index in 0..self.submissions.len() {
+            let submission = &mut self.submissions[index];
+            if submission.slot != slot {
+                continue;
+            }
+            submission.was_saved = false;
+            if matches!(submission.reply, Reply::Answered(_)) {
+                submission.reply = Reply::Voided;
+            }
+            if submission.document.get_kind() == ledger::DocumentKind::Open {
+                self.schedule_retry(index);
+            }
+        }
     }
 
     /// Repeats the requests that a crash left unanswered. The disk is already the one that the node restarts with.

@@ -20,7 +20,7 @@ use sinbrook_protocol::{Digest, Node, PublicKey, Time, TrustlineId};
 
 use super::disk::{Disk, SharedDisk};
 use super::event::{Event, Input};
-use super::fault::CrashKind;
+use super::fault::{CrashKind, Lie};
 use super::scheduler::{NEVER, Packets, Totals};
 use super::signer::MockSigner;
 use super::{Options, START_TIME};
@@ -71,6 +71,7 @@ pub(super) struct Host {
     is_clearing_enabled: bool,
     /// Without holders, they survive the loss of the disk.
     key_policies: BTreeMap<TrustlineId, KeyPolicy>,
+    lie: Option<Lie>,
     /// The node handles or commits a document, at a raised priority.
     is_boosted: bool,
     write_count: u64,
@@ -110,6 +111,7 @@ impl Host {
             clock_offset: 0,
             is_clearing_enabled: false,
             key_policies: BTreeMap::new(),
+            lie: None,
             is_boosted: false,
             write_count: 0,
             write_in_flight: None,
@@ -218,6 +220,7 @@ impl Host {
                 self.has_holders().then(|| self.store_key_policy(id, *policy));
                 self.get_node().into_iter().for_each(|(node, now)| node.set_key_policy(now, id, *policy));
             }
+            Input::SetLie(lie) => self.lie = lie,
             Input::SetSyncTime(sync_time) => self.options.sync_time = sync_time,
             Input::StepWallClock(step) => {
                 self.wall_clock_offset += step;
@@ -320,6 +323,7 @@ impl Host {
         }
         (kind == CrashKind::EmptyDisk && self.has_holders()).then(|| self.mark_lost_disk());
         self.fail_requests(kind);
+        kind.loses_disk().then(|| self.forget_lost_entries());
     }
 
     fn start_node(&mut self) {
@@ -332,7 +336,9 @@ impl Host {
         self.has_holders().then(|| self.start_recovery(&mut node, now));
         self.key_policies.iter().for_each(|(&id, &policy)| node.set_key_policy(now, id, policy));
         let has_peer_list = self.random.random();
-        for neighbour in self.neighbours.iter().filter(|_| has_peer_list) {
+        for neighbour in
+            self.neighbours.iter().filter(|neighbour| has_peer_list || neighbour.head_before_loss.is_some())
+        {
             if node.find_link(neighbour.trustline).is_none() {
                 node.add_trustline(neighbour.key, None);
             }

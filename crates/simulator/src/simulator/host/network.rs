@@ -63,6 +63,12 @@ pub(in crate::simulator) struct Neighbour {
     pub shown_debt: Amount,
     /// The values of `shown_head` at earlier crashes.
     pub earlier_heads: Vec<Head>,
+    /// See [`Simulation::allow_lost_entries`](crate::simulator::Simulation::allow_lost_entries).
+    pub may_lose_entries: bool,
+    /// The value of `shown_head` at that loss.
+    pub head_before_loss: Option<Head>,
+    /// What this firm returns under [`Lie::RepeatsSegment`](crate::simulator::Lie).
+    pub repeated_segments: Option<Vec<Vec<u8>>>,
     /// The first protocol violation by this neighbour that the node found.
     pub violation: Option<String>,
     pub key: PublicKey,
@@ -110,6 +116,9 @@ impl Host {
             shown_head: Head::from_trustline(trustline),
             shown_debt: Amount::ZERO,
             earlier_heads: Vec::new(),
+            may_lose_entries: false,
+            head_before_loss: None,
+            repeated_segments: None,
             violation: None,
             key,
             peer_slot,
@@ -197,6 +206,7 @@ impl Host {
         }
         assert!(is_connected, "firm {} sends a frame to firm {firm} without a connection", self.firm);
         frame.received_count = frame.received_count.saturating_sub(injected_count);
+        self.falsify_record(slot, &mut frame);
         if let Some(interceptor) = &mut self.interceptor {
             interceptor(self.now, Direction::Outgoing, firm, &mut frame);
         }

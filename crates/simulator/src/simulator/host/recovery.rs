@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use sinbrook_protocol::ledger::KeyPolicy;
-use sinbrook_protocol::recovery::{PEER_KEY_SECTION, RESTORE_KEY, RecoveryOptions};
+use sinbrook_protocol::ledger::{KeyPolicy, Side, TrustlineState};
+use sinbrook_protocol::recovery::{PEER_KEY_SECTION, RESTORE_KEY, RecoveryMessage, RecoveryOptions};
 use sinbrook_protocol::storage::{Record, Write, format_setting_key};
+use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_protocol::{LinkId, Node, Time, TrustlineId, wire};
 
-use super::{Host, Input};
+use super::{Host, Input, Lie};
 
 /// An owner who confirms restores first lets the holders answer for this long.
 const CONFIRMATION_DELAY: Duration = Duration::from_secs(45);
@@ -65,6 +66,55 @@ impl Host {
         if let Some((node, now)) = self.get_node() {
             policies.into_iter().for_each(|(id, policy)| node.set_key_policy(now, id, policy));
             node.handle_settings_applied();
+        }
+    }
+
+    /// Applies the current lie to the answers in `frame`.
+    pub(super) fn falsify_record(&mut self, slot: u32, frame: &mut Frame) {
+        let Some(lie) = self.lie else { return };
+        frame.messages.retain_mut(|message| {
+            let Message::Recovery(message) = message else { return true };
+            match (lie, message) {
+                (Lie::DeniesRecord, RecoveryMessage::Inventory { locator, last_stamp, .. }) => {
+                    (*locator, *last_stamp) = (None, None)
+                }
+                (Lie::WithholdsSegments, RecoveryMessage::Segments(_)) => return false,
+                (Lie::AltersSegments, RecoveryMessage::Segments(list)) => {
+                    list.iter_mut().skip(1).for_each(|bytes| bytes[30] ^= 1)
+                }
+                (Lie::RepeatsSegment, RecoveryMessage::Segments(list)) => {
+                    let first_segments = &mut self.neighbours[slot as usize].repeated_segments;
+                    list.truncate(1);
+                    *list = first_segments
+                        .get_or_insert_with(|| list.iter().map(|bytes| bytes.to_vec()).collect())
+                        .iter()
+                        .map(|bytes| bytes.clone().into())
+                        .collect()
+                }
+                (Lie::OmitsSegments, RecoveryMessage::Segments(list)) => list.truncate(list.len() / 2),
+                _ => {}
+            }
+            true
+        })
+    }
+
+    /// Returns to the heads of the current disk on the trustlines that may lose entries, and voids their answers.
+    pub(super) fn forget_lost_entries(&mut self) {
+        for slot in 0..self.neighbours.len() {
+            let neighbour = &mut self.neighbours[slot];
+            if !std::mem::take(&mut neighbour.may_lose_entries) {
+                continue;
+            }
+            let records = self.disk.lock().load_stored_state().trustlines;
+            let record = records.into_iter().find(|record| record.peer_key == neighbour.key);
+            let state = record.map_or_else(|| TrustlineState::new(neighbour.trustline), |record| record.state);
+            let debt = state.get_debt(neighbour.side);
+            if neighbour.side == Side::Follower {
+                self.turn_totals.debt += debt.abs() - neighbour.shown_debt.abs();
+            }
+            neighbour.head_before_loss = Some(neighbour.shown_head);
+            (neighbour.shown_head, neighbour.shown_debt, neighbour.earlier_heads) = (state.head, debt, Vec::new());
+            self.void_answers(slot as u32);
         }
     }
 

@@ -1,18 +1,21 @@
 //! Documents that name each other on a short loop, with faults at single steps: just after an answer, during a
 //! catch-up and beside an open lift.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason, ReleaseTarget, Setting};
-use sinbrook_simulator::checker::{FaultHistory, check_history};
+use sinbrook_simulator::checker::check_history;
 use sinbrook_simulator::simulator::{CrashKind, Fault, FaultKind, Options, Reply, Simulation, build_invoice};
 
 use super::faults::{add_fault, may_lose_disk};
+use super::losses::{LossInjector, build_fault_history, wait_for_deadlines};
 use super::queued_holds::ProposalRecorder;
 use super::recorder::is_tracing;
+use super::splits::check_splits;
 use super::{Counts, Random, assert_seeds_pass, choose_value, draw_duration, draw_options, get_seeds};
 use crate::invariants::{REST_TIMEOUT, check_at_rest, list_ends};
 use crate::support::{LIMIT, MINUTE, SECOND};
@@ -28,20 +31,26 @@ struct Issued {
     document: Document,
 }
 
-struct History {
+pub struct History {
     random: Random,
     simulation: Simulation,
     recorder: ProposalRecorder,
     issued: Vec<Issued>,
     backups: Vec<usize>,
+    losses: Option<LossInjector>,
     counts: Counts,
 }
 
 impl History {
     fn new(seed: u64) -> Self {
+        Self::create(seed, None)
+    }
+
+    pub fn create(seed: u64, losses: Option<LossInjector>) -> Self {
         let mut random = Random::seed_from_u64(seed);
         // The check of queued holds compares booking times with the times of answers.
         let options = Options { max_clock_offset: Duration::ZERO, ..draw_options(&mut random) };
+        let options = if losses.is_some() { Options { holder_count: 3, ..options } } else { options };
         let firm_count = random.random_range(3..=4);
         let mut simulation = Simulation::new(firm_count, options);
         let recorder = ProposalRecorder::install(&mut simulation);
@@ -49,7 +58,7 @@ impl History {
         assert!(simulation.run_until_idle(REST_TIMEOUT));
         simulation.switch_clearing(true);
         let backups = (0..firm_count).map(|firm| simulation.take_backup(firm)).collect();
-        Self { random, simulation, recorder, issued: Vec::new(), backups, counts: Counts::new() }
+        Self { random, simulation, recorder, issued: Vec::new(), backups, losses, counts: Counts::new() }
     }
 
     fn count_event(&mut self, name: &str) {
@@ -225,21 +234,32 @@ impl History {
                 3 => self.backups[firm as usize] = self.simulation.take_backup(firm),
                 _ => self.submit_documents(firm, peer),
             }
+            if let Some(losses) = &mut self.losses
+                && self.random.random_bool(0.15)
+            {
+                let draw_period = |random: &mut Random, now| (now, draw_duration(random, 20 * SECOND));
+                losses.inject_faults(&mut self.random, &mut self.simulation, &self.backups, draw_period);
+            }
             let pause = choose_value(&mut self.random, &[SECOND / 10, 5 * SECOND, MINUTE]);
             self.simulation.run_for(draw_duration(&mut self.random, pause));
         }
     }
 
-    fn run(mut self) -> anyhow::Result<Counts> {
+    pub fn run(mut self) -> anyhow::Result<Counts> {
         self.run_actions();
-        let Self { simulation, recorder, counts, .. } = &mut self;
+        let Self { simulation, recorder, losses, counts, .. } = &mut self;
         let healed_at = simulation.get_faults().iter().map(Fault::get_end).max().unwrap_or_default();
         simulation.run_until(healed_at);
         simulation.run_until_idle(REST_TIMEOUT);
-        let history =
-            check_history(&simulation.summarize_logs(), &FaultHistory { healed_at, ..FaultHistory::default() });
+        wait_for_deadlines(simulation)?;
+        let summaries = simulation.summarize_logs();
+        let history = check_history(&summaries, &build_fault_history(simulation, BTreeSet::new(), healed_at));
         check_at_rest(simulation, &history)?;
-        for (firm, peer) in list_ends(simulation) {
+        check_splits(simulation, &summaries, &history, counts)?;
+        losses.iter().try_for_each(|losses| losses.check_outcome(simulation, counts))?;
+        for (firm, peer) in
+            list_ends(simulation).into_iter().filter(|&(firm, peer)| !simulation.may_lack_entries(firm, peer))
+        {
             *counts.entry("queued holds".into()).or_default() += recorder.check_holds(simulation, firm, peer)? as u64;
         }
         counts.insert("committed lifts".into(), history.committed_lift_counts.values().sum());

@@ -6,6 +6,7 @@ use rand::RngExt;
 use sinbrook_protocol::Time;
 use sinbrook_simulator::simulator::{CrashKind, Fault, FaultKind, START_TIME, Simulation};
 
+use super::losses::LossInjector;
 use super::recorder::is_tracing;
 use super::{Random, choose_value, count_open_lifts, draw_duration};
 use crate::support::{DAY, HOUR, MINUTE};
@@ -33,23 +34,28 @@ pub struct FaultInjector {
     latest_backups: Vec<usize>,
     /// No fault ends later.
     horizon: Time,
+    /// It adds its faults to each burst.
+    pub losses: Option<LossInjector>,
 }
 
 /// Returns whether every neighbour of `firm` has a complete copy of their log, and is not going to lose it.
 pub fn may_lose_disk(simulation: &Simulation, firm: u32) -> bool {
-    simulation.get_faults().iter().all(|fault| match fault.kind {
-        FaultKind::Crash(peer, kind) if kind.loses_disk() && simulation.get_peers(firm).contains(&peer) => {
-            let end = simulation.get_node(peer).zip(simulation.get_link(peer, firm));
-            let has_caught_up = end.is_some_and(|(node, link)| node.get_trustline(link).has_caught_up);
-            // A pause can delay the crash, so only a run that the crash has ended proves that it is over.
-            has_caught_up && count_crashes(simulation, peer) < simulation.get_statistics(peer).count()
-        }
-        FaultKind::Duplicate(peer, _) => peer != firm && !simulation.get_peers(firm).contains(&peer),
-        _ => true,
-    })
+    // An older disk could return entries that both ends have lost, which is a conflict of logs.
+    let has_all_entries = simulation.get_peers(firm).into_iter().all(|peer| !simulation.may_lack_entries(firm, peer));
+    has_all_entries
+        && simulation.get_faults().iter().all(|fault| match fault.kind {
+            FaultKind::Crash(peer, kind) if kind.loses_disk() && simulation.get_peers(firm).contains(&peer) => {
+                let end = simulation.get_node(peer).zip(simulation.get_link(peer, firm));
+                let has_caught_up = end.is_some_and(|(node, link)| node.get_trustline(link).has_caught_up);
+                // A pause can delay the crash, so only a run that the crash has ended proves that it is over.
+                has_caught_up && count_crashes(simulation, peer) < simulation.get_statistics(peer).count()
+            }
+            FaultKind::Duplicate(peer, _) => peer != firm && !simulation.get_peers(firm).contains(&peer),
+            _ => true,
+        })
 }
 
-fn count_crashes(simulation: &Simulation, firm: u32) -> usize {
+pub fn count_crashes(simulation: &Simulation, firm: u32) -> usize {
     simulation
         .get_faults()
         .iter()
@@ -69,7 +75,7 @@ impl FaultInjector {
         let latest_backups = (0..simulation.get_firm_count()).map(|firm| simulation.take_backup(firm)).collect();
         let is_unbounded = matches!(severity, Severity::Single | Severity::Overdue);
         let horizon = simulation.get_time() + if is_unbounded { 30 * DAY } else { 7 * DAY - MINUTE };
-        Self { severity, latest_backups, horizon }
+        Self { severity, latest_backups, horizon, losses: None }
     }
 
     pub fn take_backups(&mut self, random: &mut Random, simulation: &mut Simulation) {
@@ -89,6 +95,11 @@ impl FaultInjector {
             let time = simulation.get_time() + draw_duration(random, spread);
             simulation.set_clearing(time, firm, false);
             simulation.set_clearing(time + draw_duration(random, 3 * spread), firm, true);
+        }
+        if let Some(mut losses) = self.losses.take() {
+            let draw_period = |random: &mut Random, now| self.draw_period(random, now, spread);
+            losses.inject_faults(random, simulation, &self.latest_backups, draw_period);
+            self.losses = Some(losses);
         }
         for _ in 0..fault_count {
             let (start, duration) = self.draw_period(random, simulation.get_time(), spread);

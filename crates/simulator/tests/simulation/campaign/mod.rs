@@ -6,6 +6,7 @@
 mod answers;
 mod faults;
 mod histories;
+mod losses;
 mod office_hours;
 mod queued_holds;
 mod recorder;
@@ -21,6 +22,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use faults::{FaultInjector, Severity};
+use losses::LossInjector;
 use office_hours::OfficeHours;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -29,7 +31,7 @@ use recorder::Recorder;
 use sinbrook_protocol::Time;
 use sinbrook_protocol::node::Statistics;
 use sinbrook_protocol::recovery::LOG_UPLOAD_DELAY;
-use sinbrook_simulator::checker::{FaultHistory, HistoryReport, LogSummary, check_history};
+use sinbrook_simulator::checker::{HistoryReport, LogSummary, check_history};
 use sinbrook_simulator::report::compute_percent;
 use sinbrook_simulator::simulator::{CrashKind, Fault, FaultKind, Options, Simulation};
 use trade::Trade;
@@ -129,13 +131,23 @@ struct Scenario {
 
 impl Scenario {
     fn new(seed: u64, size: NetworkSize, severities: &[Severity], thread_count: usize) -> Self {
+        Self::create(seed, size, severities, thread_count, false)
+    }
+
+    /// Returns a small network in which every firm has holders, and each burst also has the faults of [`LossInjector`].
+    fn with_losses(seed: u64, severities: &[Severity]) -> Self {
+        let severities = Vec::from_iter(severities.iter().copied().filter(|&severity| severity != Severity::Single));
+        Self::create(seed, NetworkSize::Small, &severities, 1, true)
+    }
+
+    fn create(seed: u64, size: NetworkSize, severities: &[Severity], thread_count: usize, has_losses: bool) -> Self {
         let mut random = Random::seed_from_u64(seed);
         let mut options = Options { thread_count, ..draw_options(&mut random) };
         // On slower links, loops of hundreds of hops exceed the time bounds of the promises.
         while size == NetworkSize::Large && options.link_delay > resolution::MAX_LINK_DELAY {
             options = Options { thread_count, ..draw_options(&mut random) };
         }
-        options.holder_count = if options.seed % 7 < 4 { 3 } else { 0 };
+        options.holder_count = if has_losses || options.seed % 7 < 4 { 3 } else { 0 };
         let firm_counts = match size {
             NetworkSize::Small => 3..choose_value(&mut random, &[6, 12, 12, 12, MAX_SMALL_FIRM_COUNT]) + 1,
             NetworkSize::Large => LARGE_FIRM_COUNTS,
@@ -153,7 +165,8 @@ impl Scenario {
         let severity = choose_value(&mut random, severities);
         let has_office_hours = severity == Severity::OfficeHours || (severity == Severity::Overdue && random.random());
         let office_hours = has_office_hours.then(|| OfficeHours::new(&mut random, simulation.get_firm_count()));
-        let injector = FaultInjector::new(severity, &mut simulation);
+        let mut injector = FaultInjector::new(severity, &mut simulation);
+        injector.losses = has_losses.then(LossInjector::default);
         Self { random, simulation, trade, injector, office_hours, recorder }
     }
 
@@ -222,18 +235,22 @@ impl Scenario {
         run_until_time(&mut self.simulation, healed_at)?;
         self.simulation.run_until_idle(REST_TIMEOUT);
         self.repeat_lost_unblocks();
+        losses::wait_for_deadlines(&mut self.simulation)?;
         let healed_at = self.get_heal_time();
         let mut summaries = self.simulation.summarize_logs();
         self.recorder.set_true_times(&mut summaries);
         // Which firms may be split after a week depends on the lift, so `check_splits` decides that.
         let firms = (0..self.simulation.get_firm_count()).filter(|_| self.injector.severity == Severity::Overdue);
-        let faults = FaultHistory { unreachable_firms: firms.collect(), healed_at };
+        let faults = losses::build_fault_history(&self.simulation, firms.collect(), healed_at);
         let history = check_history(&summaries, &faults);
         check_at_rest(&self.simulation, &history)?;
+        if let Some(losses) = &self.injector.losses {
+            losses.check_outcome(&self.simulation, counts)?;
+        }
         let late_commit_count = history.unlocked_edge_counts[1];
         ensure!(late_commit_count == 0 || !history.splits.is_empty(), "late commit: an unlocked edge has committed");
         splits::check_splits(&self.simulation, &summaries, &history, counts)?;
-        resolution::check_resolution_times(&self.simulation, &summaries)?;
+        resolution::check_resolution_times(&self.simulation, &summaries, &faults)?;
         if self.injector.severity == Severity::Single {
             resolution::check_release_times(&self.simulation, &summaries)?;
         }
@@ -276,7 +293,9 @@ impl Scenario {
     /// Destroys the disks at both ends of one trustline at once, after the holders have stored the silent network's logs.
     fn lose_both_disks(&mut self) {
         let Self { random, simulation, injector, .. } = self;
-        if simulation.get_options().holder_count == 0 || injector.severity == Severity::Single {
+        // An old disk or record could return entries that a trustline has lost and replaced, which is a conflict of logs.
+        let has_lost_entries = !losses::list_lost_trustlines(simulation).is_empty();
+        if simulation.get_options().holder_count == 0 || injector.severity == Severity::Single || has_lost_entries {
             return;
         }
         simulation.run_until_idle(REST_TIMEOUT + LOG_UPLOAD_DELAY);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use sinbrook_simulator::checker::{LiftEdge, LiftKey, LogSummary, get_resolution_timeout};
+use sinbrook_simulator::checker::{FaultHistory, LiftEdge, LiftKey, LogSummary, get_resolution_timeout};
 use sinbrook_simulator::simulator::{Fault, FaultKind, Simulation};
 
 use super::splits::is_separating;
@@ -26,7 +26,11 @@ pub fn count_long_waits(summaries: &[LogSummary]) -> u64 {
 }
 
 /// Checks that each reservation ended within the first resolution timeout in which all firms of its lift were connected.
-pub fn check_resolution_times(simulation: &Simulation, summaries: &[LogSummary]) -> anyhow::Result<()> {
+pub fn check_resolution_times(
+    simulation: &Simulation,
+    summaries: &[LogSummary],
+    history: &FaultHistory,
+) -> anyhow::Result<()> {
     let mut lifts: BTreeMap<LiftKey, (Vec<&LiftEdge>, BTreeSet<u32>)> = BTreeMap::new();
     for summary in summaries {
         for edge in &summary.lift_edges {
@@ -39,7 +43,8 @@ pub fn check_resolution_times(simulation: &Simulation, summaries: &[LogSummary])
     faults.sort_by_key(|fault| fault.start);
     let is_affected = |fault, firm| simulation.get_peers(firm).into_iter().any(|peer| is_separating(fault, firm, peer));
     for (lift, (edges, firms)) in lifts {
-        let timeout = get_resolution_timeout(edges[0].hop_count);
+        let timeout = get_resolution_timeout(edges[0].hop_count)
+            + history.get_lost_edge_delay(firms.iter().copied(), edges.len(), edges[0].hop_count);
         for edge in edges.into_iter().filter(|edge| get_duration(edge) > timeout) {
             let mut deadline = edge.reserved_at + timeout;
             for fault in faults.iter().filter(|fault| firms.iter().any(|&firm| is_affected(fault, firm))) {

@@ -14,7 +14,7 @@ use super::{Counts, NetworkSize, Scenario, assert_seeds_pass, choose_value, draw
 use crate::invariants::{REST_TIMEOUT, get_next_cut_off, list_ends};
 use crate::support::{HOUR, SECOND};
 
-const SEVERITIES: &[Severity] = &[Severity::Single, Severity::Short, Severity::Long, Severity::BlockedKeys];
+pub const SEVERITIES: &[Severity] = &[Severity::Single, Severity::Short, Severity::Long, Severity::BlockedKeys];
 const ROUND_COUNT: usize = 3;
 
 /// Returns the ends of a trustline of which either has an open restore in its log.
@@ -94,8 +94,7 @@ impl Scenario {
     }
 }
 
-fn run_seed(seed: u64) -> anyhow::Result<Counts> {
-    let mut scenario = Scenario::new(seed, NetworkSize::Small, SEVERITIES, 1);
+pub(super) fn run_restore_rounds(mut scenario: Scenario) -> anyhow::Result<Counts> {
     let amount = Amount(scenario.random.random_range(1..=20_000));
     let triangles = [(); ROUND_COUNT].map(|()| scenario.open_triangle(amount));
     scenario.simulation.run_until_idle(REST_TIMEOUT);
@@ -107,7 +106,9 @@ fn run_seed(seed: u64) -> anyhow::Result<Counts> {
 
 #[test]
 fn documents_faults_and_cut_offs_that_meet_an_open_restore_break_no_promise() {
-    let counts = assert_seeds_pass(get_seeds(), run_seed);
+    let counts = assert_seeds_pass(get_seeds(), |seed| {
+        run_restore_rounds(Scenario::new(seed, NetworkSize::Small, SEVERITIES, 1))
+    });
     for kind in ["Invoice", "Payment", "CreditNote", "Hold", "Limit", "Finalize", "SetOff"] {
         let name = format!("beside an open restore: {kind}");
         assert!(counts.get(&name).is_some_and(|count| *count > 0), "no seed has an entry {name}");

@@ -7,7 +7,7 @@ use sinbrook_protocol::Amount;
 use sinbrook_simulator::checker::{HistoryReport, LogSummary, SplitFirm};
 use sinbrook_simulator::simulator::{Fault, FaultKind, Simulation};
 
-use super::Counts;
+use super::{Counts, losses};
 
 /// Faults that end within this time of a lift's start never split it.
 const RECOVERY_PERIOD: Duration = Duration::from_hours(7 * 24);
@@ -34,7 +34,7 @@ pub fn is_separating(fault: &Fault, firm: u32, peer: u32) -> bool {
 /// Returns the firm of a fault that strikes exactly one.
 fn get_failed_firm(fault: &Fault) -> Option<u32> {
     match fault.kind {
-        FaultKind::SlowDisk(firm, _) | FaultKind::Duplicate(firm, _) => Some(firm),
+        FaultKind::SlowDisk(firm, _) | FaultKind::Duplicate(firm, _) | FaultKind::LyingHolder(firm, _) => Some(firm),
         FaultKind::Partition(ref firms) if firms.len() == 1 => firms.first().copied(),
         _ => fault.kind.get_stopped_firm(),
     }
@@ -95,6 +95,10 @@ pub fn check_splits(
     counts: &mut Counts,
 ) -> anyhow::Result<()> {
     for &SplitFirm { lift, firm, gain } in &history.splits {
+        if losses::has_lost_edge(simulation, summaries, lift, firm) {
+            *counts.entry("split firms that lost the edge with both disks".into()).or_default() += 1;
+            continue;
+        }
         let edges = summaries.iter().flat_map(|summary| &summary.lift_edges).filter(|edge| edge.lift == lift);
         let start = edges.clone().map(|edge| edge.reserved_at).min().unwrap();
         let end = edges.filter_map(|edge| edge.settlement).map(|settlement| settlement.settled_at).max().unwrap();
