@@ -19,10 +19,14 @@ pub trait History {
     fn record_event(&mut self, _event: ItemEvent<'_>) {}
 }
 
-/// A [`History`] that drops the events, for a trial on a copy of the state.
-pub(crate) struct Unobserved<'a>(pub &'a mut dyn History);
+/// A [`History`] whose events go to a function. A trial on a copy of the state drops them there.
+pub(crate) struct Observed<'a>(pub &'a mut dyn History, pub &'a mut dyn FnMut(ItemEvent<'_>));
 
-impl History for Unobserved<'_> {
+impl History for Observed<'_> {
+    fn record_event(&mut self, event: ItemEvent<'_>) {
+        self.1(event)
+    }
+
     fn find_document(&mut self, key: &DocumentKey) -> Option<DocumentRecord> {
         self.0.find_document(key)
     }
@@ -106,7 +110,16 @@ impl Replay {
 
     /// See [`TrustlineState::apply`].
     pub fn apply(&mut self, entry: &Entry) -> Result<Applied, Rejection> {
-        let applied = self.state.apply(entry, &mut self.history)?;
+        self.apply_observed(entry, &mut |_| {})
+    }
+
+    /// The same, and passes each step of the allocation rule to `observe`.
+    pub fn apply_observed(
+        &mut self,
+        entry: &Entry,
+        observe: &mut dyn FnMut(ItemEvent<'_>),
+    ) -> Result<Applied, Rejection> {
+        let applied = self.state.apply(entry, &mut Observed(&mut self.history, observe))?;
         self.history.documents.extend(entry.get_index_items(self.state.head.entry_count, applied.is_held));
         if self.state.get_item_changes().get_row_count() >= Self::MAX_BUFFERED_ROWS {
             self.history.rows.apply_changes(self.state.take_item_changes());

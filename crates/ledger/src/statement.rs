@@ -113,13 +113,13 @@ impl Statement {
     }
 
     /// Returns the first position that this part covers.
-    pub(crate) fn get_first_position(&self) -> Position {
+    pub fn get_first_position(&self) -> Position {
         let rank = (u64::from(self.part_index) << 31).div_ceil(u64::from(self.part_count.max(1)));
         Position { rank: rank as i32, sequence: 0 }
     }
 
     /// Returns whether this part covers the row at `position`.
-    pub(crate) fn covers(&self, position: Position) -> bool {
+    pub fn covers(&self, position: Position) -> bool {
         get_part_index(position, self.part_count) == self.part_index
     }
 

@@ -113,7 +113,7 @@ impl Position {
     }
 
     /// Returns 93 bits of a hash that the spellings of an invoice `number` share. The rank is not negative.
-    pub(crate) fn from_number(number: &str) -> Self {
+    pub fn from_number(number: &str) -> Self {
         let digest = Digest::compute(&[DocumentKind::Invoice.get_identity(number).as_bytes()]);
         let bits = u128::from_be_bytes(std::array::from_fn(|index| digest.0[index]));
         Self { rank: ((bits >> 97) as i32).min(i32::MAX - 1), sequence: bits as u64 >> 2 }

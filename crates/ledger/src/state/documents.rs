@@ -1,7 +1,7 @@
 //! The rules for each kind of document. Each checks everything before it changes anything.
 
 use super::{Applied, Rejection, TrustlineState};
-use crate::history::Unobserved;
+use crate::history::Observed;
 use crate::items::{Allocator, CreditTarget, HoldId, HoldPlan, ItemId, SavedInvoice, Total};
 use crate::{
     Amount, Document, DocumentBody, DocumentKey, DocumentKind, Entry, EntryRules, History, HoldReason, Profile,
@@ -283,7 +283,7 @@ impl DocumentRules<'_> {
         let competes_with_lifts =
             entry.rules >= EntryRules::Version7 && (is_announcement || !self.state.allows_corrections());
         if competes_with_lifts && self.state.get_lifted_claims(debtor) > Amount::ZERO {
-            let (state, history) = (&mut self.state.clone(), &mut Unobserved(self.history));
+            let (state, history) = (&mut self.state.clone(), &mut Observed(self.history, &mut |_| {}));
             state.finalize_debt(debtor, true, entry, history);
             let old_amount = state.items.clearable[creditor].get_amount();
             DocumentRules { state, history, issuer, document, entry }.add_hold(amount, reason)?;

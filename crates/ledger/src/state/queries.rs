@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::TrustlineState;
 use super::documents::{find_hold, find_invoice};
-use crate::history::Unobserved;
+use crate::history::Observed;
 use crate::items::{Account, take_amount};
 use crate::{
     Amount, Cause, Date, Entry, EntryRules, History, HoldId, HoldReason, Item, Operation, Origin, PendingRecord,
@@ -191,7 +191,7 @@ impl TrustlineState {
         let hold = HoldId { sequence: self.head.entry_count + 1, issuer, reason };
         let find_id = |number: &String| Some(find_invoice(history, hold.get_creditor(), number).ok()?.0.id);
         let Some(ids) = invoices.iter().map(find_id).collect::<Option<Vec<_>>>() else { return Amount::ZERO };
-        let (mut state, entry, history) = (self.clone(), self.build_trial_entry(), &mut Unobserved(history));
+        let (mut state, entry, history) = (self.clone(), self.build_trial_entry(), &mut Observed(history, &mut |_| {}));
         if reason == HoldReason::Payment || !self.allows_corrections() {
             state.finalize_debt(hold.get_creditor().get_opposite(), true, &entry, history);
         }

@@ -30,9 +30,6 @@ pub(super) struct Account {
     rules: Option<EntryRules>,
     /// The current entry has set opposite invoices off.
     has_set_off: bool,
-    /// The log has a document of imported books or bank files. This model has only typed documents, so its amounts are
-    /// unknown from there on.
-    pub has_imports: bool,
     /// The last day on which each side was invoiced, and the sum that it approved on that day.
     approvals: Sides<(Date, i128)>,
 }
@@ -248,7 +245,8 @@ impl Account {
             _ if matches!(document.get_kind(), DocumentKind::Open | DocumentKind::Limit) => {
                 self.apply_settings(issuer, document.get_settings());
             }
-            _ => self.has_imports = true,
+            // [`ImportAudit`](super::imports::ImportAudit) has the amounts of a log with other documents.
+            _ => {}
         }
     }
 

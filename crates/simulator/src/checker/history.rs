@@ -55,8 +55,6 @@ pub struct HistoryReport {
     pub splits: Vec<SplitFirm>,
     /// The number of invoices in the logs.
     pub invoice_count: u64,
-    /// Some log has entries of imported books or bank files, whose amounts the checker does not model.
-    pub has_imports: bool,
     /// The sum of |balance| over all trustlines.
     pub total_debt: Amount,
     /// What the committed edges have cancelled, less `restored_amount`.
@@ -135,7 +133,6 @@ impl HistoryReport {
         let ends: HashMap<_, _> = summaries.iter().map(|summary| ((summary.firm, summary.peer), summary)).collect();
         for summary @ LogSummary { firm, peer, head, .. } in summaries {
             self.violations.extend_from_slice(&summary.violations);
-            self.has_imports |= summary.has_imports;
             self.invoice_count += summary.invoice_count;
             self.total_debt += summary.balance.max(Amount::ZERO);
             match ends.get(&(*peer, *firm)) {

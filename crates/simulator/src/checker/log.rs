@@ -13,6 +13,7 @@ use sinbrook_protocol::ledger::{
 use sinbrook_protocol::{Amount, Time, TrustlineId};
 
 use super::account::Account;
+use super::imports::{ImportAudit, is_import};
 use super::{Promise, Violation};
 
 /// A summary keeps at most this many violations, so that it stays small.
@@ -110,8 +111,6 @@ pub struct LogSummary {
     pub saved_head: Option<Head>,
     /// The heads of the entries after `head`, which this end has stored but not confirmed.
     pub tail_heads: Vec<Head>,
-    /// The log has entries of imported books or bank files, so the three amounts below are unknown, and P2 is unchecked.
-    pub has_imports: bool,
     /// What `peer` owes `firm`.
     pub balance: Amount,
     /// The part of `balance` that a lift may cancel.
@@ -200,7 +199,8 @@ impl LiftEdge {
 
 /// Replays the `entries` that `end` shows, from the first one, and checks everything that needs no other log.
 pub fn summarize_log(end: LogEnd<'_>, entries: impl IntoIterator<Item = impl Borrow<Entry>>) -> LogSummary {
-    let mut replay = Replay::new(end);
+    let (entries, mut replay) = (Vec::from_iter(entries), Replay::new(end));
+    replay.imports = entries.iter().any(|entry| is_import(entry.borrow())).then(|| ImportAudit::new(end.trustline));
     let mut shown_heads: Vec<Head> = end.shown_heads.iter().copied().filter(|head| head.entry_count > 0).collect();
     shown_heads.sort_by_key(|head| std::cmp::Reverse(head.entry_count));
     for entry in entries {
@@ -219,19 +219,23 @@ pub fn summarize_log(end: LogEnd<'_>, entries: impl IntoIterator<Item = impl Bor
     let balance = replay.account.get_debt(end.side.get_opposite());
     let provisional_amount = replay.account.lifts.sum_provisional(end.side.get_opposite());
     let amounts = [balance, replay.account.get_capacity(end.side).cancel, provisional_amount];
-    let [balance, clearable_amount, provisional_amount] = amounts.map(|amount| Amount(amount as i64));
-    LogSummary {
-        has_imports: replay.account.has_imports,
-        balance,
-        clearable_amount,
-        provisional_amount,
-        ..replay.summary
-    }
+    let debtor = end.side.get_opposite();
+    let [balance, clearable_amount, provisional_amount] = match replay.imports.as_ref().map(ImportAudit::get_state) {
+        Some(state) => [
+            state.get_debt(debtor),
+            state.get_lift_capacity(end.side, state.booked_at).cancel,
+            state.get_provisional_amount(debtor),
+        ],
+        None => amounts.map(|amount| Amount(amount as i64)),
+    };
+    LogSummary { balance, clearable_amount, provisional_amount, ..replay.summary }
 }
 
 pub(super) struct Replay<'a> {
     end: LogEnd<'a>,
+    /// With `imports`, only its limits and reservations count.
     pub account: Account,
+    pub imports: Option<ImportAudit>,
     document_amounts: BTreeMap<DocumentKey, Amount>,
     /// The index in [`LogSummary::lift_edges`] of each open reservation of this end.
     edge_indexes: HashMap<LiftId, usize>,
@@ -247,7 +251,6 @@ impl<'a> Replay<'a> {
             earlier_heads: Vec::new(),
             saved_head: None,
             tail_heads: Vec::new(),
-            has_imports: false,
             balance: Amount::ZERO,
             clearable_amount: Amount::ZERO,
             provisional_amount: Amount::ZERO,
@@ -258,6 +261,7 @@ impl<'a> Replay<'a> {
         Self {
             end,
             account: Account::default(),
+            imports: None,
             document_amounts: BTreeMap::new(),
             edge_indexes: HashMap::new(),
             summary,
@@ -271,10 +275,16 @@ impl<'a> Replay<'a> {
         }
     }
 
+    fn get_exposure(&self, debtor: Side) -> i128 {
+        let debt = self.imports.as_ref().map(|imports| imports.get_state().get_debt(debtor).0.into());
+        debt.unwrap_or(self.account.get_debt(debtor)) + self.account.get_exposure(debtor)
+            - self.account.get_debt(debtor)
+    }
+
     /// Returns whether a bilateral set-off follows `entry`.
     pub fn apply_entry(&mut self, entry: &Entry) -> bool {
         self.summary.head = self.summary.head.chain_entry(entry);
-        let earlier_exposures = Side::ALL.map(|debtor| self.account.get_exposure(debtor));
+        let earlier_exposures = Side::ALL.map(|debtor| self.get_exposure(debtor));
         self.account.start_entry(entry.booked_at, entry.rules);
         match &entry.operation {
             Operation::Document(document) => self.apply_document(entry, document),
@@ -294,10 +304,13 @@ impl<'a> Replay<'a> {
             Operation::Upgrade { .. } => {}
         }
         let has_set_off = self.account.finish_entry();
+        if let Some(Err(problem)) = self.imports.as_mut().map(|imports| imports.apply_entry(entry)) {
+            self.report_violation(Promise::P2, format!("entry {} {problem}", self.summary.head.entry_count));
+        }
         // A limit that was lowered below the exposure follows it down, so only a rise can break it.
         for (debtor, earlier_exposure) in Side::ALL.into_iter().zip(earlier_exposures) {
-            let (exposure, limit) = (self.account.get_exposure(debtor), self.account.get_limit(debtor));
-            if exposure > limit.max(earlier_exposure) && !self.account.has_imports {
+            let (exposure, limit) = (self.get_exposure(debtor), self.account.get_limit(debtor));
+            if exposure > limit.max(earlier_exposure) {
                 let sequence = self.summary.head.entry_count;
                 let (exposure, limit) = (Amount(exposure as i64), Amount(limit as i64));
                 self.report_violation(
@@ -328,7 +341,7 @@ impl<'a> Replay<'a> {
         let capacity = self.account.get_capacity(upstream);
         let (max_amount, source) =
             if is_restore { (capacity.restore, "restorable") } else { (capacity.cancel, "free debt") };
-        if !(1..=max_amount).contains(&amount.0.into()) && !self.account.has_imports {
+        if !(1..=max_amount).contains(&amount.0.into()) && self.imports.is_none() {
             self.report_violation(Promise::P2, format!("lift {lift} reserves {amount}, which is not {source}"));
         }
         if !self.account.reserve(upstream, reserve) {

@@ -2,10 +2,12 @@
 //!
 //! The check has two stages, so that no host needs every log. [`summarize_log`] reduces one end of one trustline, with
 //! what that firm's clients sent and got back, to a [`LogSummary`]. [`check_history`] then checks the summaries of all
-//! ends together. The arithmetic is independent of the node's, so that a mistake there does not hide itself.
+//! ends together. The arithmetic is independent of the node's, so that a mistake there does not hide itself. After an
+//! import, only the choice of the invoices that are paid comes from the ledger.
 
 mod account;
 mod history;
+mod imports;
 mod items;
 mod lifts;
 mod log;

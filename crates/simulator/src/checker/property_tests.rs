@@ -10,6 +10,7 @@ use sinbrook_protocol::ledger::*;
 
 use super::LogEnd;
 use super::account::Capacity;
+use super::imports::{Claim, ImportAudit};
 
 const TRUSTLINE: TrustlineId = TrustlineId([0; 16]);
 const SEED_COUNT: u64 = 300;
@@ -225,4 +226,111 @@ fn open_items_explain_the_balance_and_the_holds_at_both_ends() {
         let entry_count: u64 = (0..SEED_COUNT).map(|seed| run_sequence(seed, upgrade_steps)).sum();
         assert!(entry_count > SEED_COUNT * STEP_COUNT / 4, "only {entry_count} entries were valid");
     }
+}
+
+fn draw_import(random: &mut Random, step: u64, today: Date, replay: &mut Replay, author: Side) -> Option<Document> {
+    let (amount, day) = (Amount(random.random_range(1..300)), today.add_days(random.random_range(-12..=0)));
+    let (state, history) = replay.split();
+    let numbers = (step.saturating_sub(60)..step).map(|earlier| earlier.to_string());
+    let is_invoice = |number: &String| {
+        history
+            .find_document(&DocumentKey { issuer: author, kind: DocumentKind::Invoice, number: number.clone() })
+            .is_some()
+    };
+    let mut invoices = Vec::from_iter(numbers.filter(is_invoice));
+    invoices.retain(|_| random.random_bool(0.8));
+    let (number, invoice) = (step.to_string(), invoices.last().cloned());
+    let body = match random.random_range(0..12) {
+        0..=3 => {
+            let (due_date, is_listed) = (Some(day.add_days(40)), random.random());
+            let exclusion = random.random_bool(0.1).then_some(Exclusion::Assigned);
+            DocumentBody::ImportedInvoice { amount, issue_date: day, due_date, is_listed, open: None, exclusion }
+        }
+        4..=6 => {
+            let header = StatementHeader {
+                list: if random.random_bool(0.9) { ItemList::Receivables } else { ItemList::Payables },
+                posted_through: today.add_days(random.random_range(-2..=0)),
+                set_offs_through: state.head.entry_count.saturating_sub(random.random_range(0..60)),
+                credit: if random.random_bool(0.2) { amount } else { Amount::ZERO },
+                next_payment_run: None,
+            };
+            let open = Amount(if random.random() { 100 } else { random.random_range(0..300) });
+            let rows = invoices.into_iter().map(|invoice| StatementRow { invoice, open }).collect();
+            let parts = Statement::build_documents(&number, header, rows).ok()?;
+            return Some(state.compress_statement(author, &parts[0], history));
+        }
+        7 => DocumentBody::BankPayment {
+            amount,
+            invoices: Vec::from_iter(invoice),
+            announcement: None,
+            value_date: today,
+        },
+        8 => DocumentBody::PostedThrough { day: today.add_days(-1), first_day: random.random_bool(0.5).then_some(day) },
+        9 => DocumentBody::Source {
+            source: [Source::Typed, Source::Bank][random.random_range(0..2)],
+            posted_through: Some(day),
+        },
+        10 => {
+            DocumentBody::Exclude { invoice: invoice?, exclusion: random.random_bool(0.5).then_some(Exclusion::Other) }
+        }
+        _ => DocumentBody::Amend(vec![Setting::PaymentRun(true)]),
+    };
+    Some(Document { number, body })
+}
+
+/// Returns a valid log that mixes imports with all other operations. It has the rules of version 4 before `upgrade_step`.
+fn draw_log_with_imports(seed: u64, upgrade_step: u64) -> Vec<Entry> {
+    let (mut random, mut replay) = (Random::seed_from_u64(seed), Replay::new(TRUSTLINE));
+    let (mut booked_at, follower_share) = (Date(20_000).get_start(), random.random_range(0.1..0.9));
+    let draw_entry = |step| {
+        booked_at = booked_at + Duration::from_secs(random.random_range(0..8_640));
+        let is_follower = if step < 2 { step == 1 } else { random.random_bool(follower_share) };
+        let follower = (Side::Follower, Origin::Follower { nonce: step, authenticator: Authenticator([0; 16]) });
+        let (author, origin) = if is_follower { follower } else { (Side::Sequencer, Origin::Sequencer) };
+        let rules = if step < upgrade_step { EntryRules::VERSION_4 } else { EntryRules::LATEST };
+        let operation = match step {
+            0 | 1 => build_opening(),
+            _ if random.random_bool(0.7) => draw_operation(&mut random, step, rules),
+            _ => Operation::Document(draw_import(&mut random, step, booked_at.get_date(), &mut replay, author)?),
+        };
+        Some(Entry { booked_at, origin, rules, operation }).filter(|entry| replay.apply(entry).is_ok())
+    };
+    (0..STEP_COUNT).filter_map(draw_entry).collect()
+}
+
+#[test]
+fn amounts_after_imports_follow_from_the_entries() {
+    let end = LogEnd { trustline: TRUSTLINE, firm: 0, peer: 1, side: Side::Sequencer, records: &[], shown_heads: &[] };
+    for seed in 0..SEED_COUNT {
+        let entries = draw_log_with_imports(seed, [0, STEP_COUNT / 4][seed as usize % 2]);
+        let mut violations = super::summarize_log(end, &entries).violations;
+        violations.retain(|violation| !violation.message.contains("no client sent it"));
+        assert_eq!(violations, [], "seed {seed}");
+    }
+}
+
+#[test]
+fn ledger_that_misstates_a_payment_or_a_statement_is_detected() {
+    let mut counts = [0; 2];
+    for seed in 0..20 {
+        let entries = draw_log_with_imports(seed, 0);
+        for (index, mut entry) in entries.iter().cloned().enumerate().skip(seed as usize % 5).step_by(5) {
+            let mut audit = ImportAudit::new(TRUSTLINE);
+            entries[..index].iter().for_each(|entry| audit.apply_entry(entry).unwrap());
+            let mut claims = audit.collect_claims(&entry).unwrap();
+            if let Operation::Document(Document { body: DocumentBody::Statement(part), .. }) = &mut entry.operation
+                && part.header.list == ItemList::Receivables
+            {
+                part.header.credit += Amount(1);
+                counts[0] += 1;
+            } else if let Some(Claim::Paid { amount, .. }) = claims.last_mut() {
+                *amount += 1;
+                counts[1] += 1;
+            } else {
+                continue;
+            }
+            assert!(audit.verify_entry(&entry, claims).is_err(), "seed {seed}: {entry:?}");
+        }
+    }
+    assert!(counts.iter().all(|&count| count > 10), "{counts:?}");
 }

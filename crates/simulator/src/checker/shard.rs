@@ -146,7 +146,6 @@ impl ShardReport {
             violations,
             splits,
             invoice_count,
-            has_imports,
             total_debt,
             lifted_amount,
             restored_amount,
@@ -158,7 +157,6 @@ impl ShardReport {
         let history = &mut self.history;
         history.violations.extend(violations);
         history.splits.extend(splits);
-        history.has_imports |= has_imports;
         history.invoice_count += invoice_count;
         history.total_debt += total_debt;
         history.lifted_amount += lifted_amount;

@@ -69,11 +69,7 @@ pub fn check_at_rest(simulation: &Simulation, history: &HistoryReport) -> anyhow
     }
     let debts = list_ends(simulation).into_iter().map(|(firm, peer)| simulation.get_debt(firm, peer).max(Amount::ZERO));
     let total_debt: Amount = debts.sum();
-    ensure!(
-        history.has_imports || total_debt == history.total_debt,
-        "balance: nodes show {total_debt}, not {}",
-        history.total_debt
-    );
+    ensure!(total_debt == history.total_debt, "balance: nodes show {total_debt}, not {}", history.total_debt);
     check_split_reports(simulation, history)
 }
 
