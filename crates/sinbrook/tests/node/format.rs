@@ -392,6 +392,14 @@ fn keeps_the_provisional_amounts_of_format_6_until_they_are_final() {
 }
 
 #[test]
+fn backup_of_a_directory_of_format_6_is_encrypted_before_its_conversion() {
+    let archive = extract_archive(6);
+    let path = archive.path().join("new.backup");
+    load_node(&archive, "mill").run_json(&["backup", path.to_str().unwrap()]);
+    assert!(fs::read(path).unwrap().starts_with(b"age-"));
+}
+
+#[test]
 fn side_files_of_format_6_outlast_the_loss_of_its_ledger() {
     let archive = extract_archive(6);
     let mut brewery = load_node(&archive, "brewery");

@@ -24,9 +24,7 @@ use sinbrook_sqlite::row_store::TABLE as ROW_TABLE;
 use super::StoreError;
 use super::log::{read_log, read_record};
 use super::reader::open_read_only;
-use super::schema::{
-    FORMAT_4_TABLES, FORMAT_VERSION, decode_record, encode_identity, get_entry_key, get_namespace, read_salt,
-};
+use super::schema::{FORMAT_4_TABLES, decode_record, encode_identity, get_entry_key, get_namespace, read_salt};
 use super::transaction::{apply_writes, dismiss_refusals, insert_spelling};
 
 /// A write in the lift log, with trustline records `T` and lift records `L`. The variants without content never occur.
@@ -98,7 +96,7 @@ pub(super) fn migrate_records(
         4 => convert_records::<TrustlineRecordV4>(connection, log_bytes)?,
         _ => convert_records::<TrustlineRecordV5>(connection, log_bytes)?,
     }
-    Ok(connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
+    Ok(())
 }
 
 fn convert_records<T: DeserializeOwned + Into<TrustlineRecord>>(

@@ -25,7 +25,7 @@ use sinbrook_sqlite::row_store;
 use super::StoreError;
 use super::log::{Overlay, Salt, open_log, read_log, sync_log};
 use super::schema::{
-    self, FORMAT_VERSION, LEDGER_FILE_NAME, MAX_SEQUENCE, RESTORED_MODE_KEY, decode_record, get_entry_key,
+    self, LEDGER_FILE_NAME, MAX_SEQUENCE, MIN_READABLE_FORMAT, RESTORED_MODE_KEY, decode_record, get_entry_key,
     get_namespace,
 };
 use super::transaction::recover_database;
@@ -50,7 +50,7 @@ impl Reader {
     /// Opens the ledger in `data_directory`.
     pub fn open(data_directory: &Path) -> Result<Self, StoreError> {
         let (connection, format_version) = open_read_only(data_directory)?;
-        if format_version < FORMAT_VERSION {
+        if format_version < MIN_READABLE_FORMAT {
             return Err(StoreError::OlderFormat(format_version));
         }
         let overlay = Overlay::new(schema::read_salt(&connection)?).into();

@@ -17,7 +17,10 @@ use super::log::Salt;
 pub const LEDGER_FILE_NAME: &str = "ledger.sqlite";
 
 /// The format that this release writes. It covers the tables, the lift log and the encoding of their records.
-pub const FORMAT_VERSION: i32 = 6;
+pub const FORMAT_VERSION: i32 = 7;
+
+/// The first format that this release reads without a conversion. Format 7 has only added variants to its records.
+pub(super) const MIN_READABLE_FORMAT: i32 = 6;
 
 /// "Sinb", which marks the file as a ledger.
 const APPLICATION_ID: i32 = 0x5369_6e62;

@@ -17,8 +17,8 @@ use super::locator::import_copy;
 use super::log::{Overlay, Salt};
 use super::migration::{migrate_records, migrate_tables};
 use super::schema::{
-    FORMAT_VERSION, MAX_SEQUENCE, RECORD_TABLE, RESTORED_MODE_KEY, encode_identity, get_entry_key, get_namespace,
-    read_salt,
+    FORMAT_VERSION, MAX_SEQUENCE, MIN_READABLE_FORMAT, RECORD_TABLE, RESTORED_MODE_KEY, encode_identity, get_entry_key,
+    get_namespace, read_salt,
 };
 
 /// Runs `change` in one transaction, which also replaces the salt. Returns the new salt.
@@ -46,13 +46,16 @@ pub(super) fn recover_database(
         if format_version < 4 {
             migrate_tables(connection)?;
         }
-        if format_version < FORMAT_VERSION {
+        if format_version < MIN_READABLE_FORMAT {
             connection.execute_batch(RECORD_TABLE)?;
             migrate_records(connection, format_version, log_bytes)?;
         } else {
             let mut overlay = Overlay::new(read_salt(connection)?);
             overlay.read_records(log_bytes)?;
             apply_writes(connection, overlay.into_writes())?;
+        }
+        if format_version < FORMAT_VERSION {
+            connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
         }
         let Some(data_directory) = data_directory else { return Ok(()) };
         import_directory(connection, data_directory)?;
