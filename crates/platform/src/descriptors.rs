@@ -74,7 +74,7 @@ pub fn get_file_task_count() -> usize {
 }
 
 /// Fails with `EMFILE` if the number of `socket` is too high for its `kind`. The caller must then close it.
-pub fn check_descriptor(socket: &impl RawSocket, kind: SocketKind) -> io::Result<()> {
+pub fn check_descriptor(socket: &(impl RawSocket + ?Sized), kind: SocketKind) -> io::Result<()> {
     let (limit, reserve) = (get_file_limit(), get_reserve());
     let reserved_count = match kind {
         SocketKind::Relayed => reserve + limit / 8,

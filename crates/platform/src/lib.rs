@@ -9,6 +9,8 @@ pub mod hosting;
 pub mod process;
 pub mod random;
 pub mod scheduling;
+#[cfg(windows)]
+pub mod service;
 pub mod signals;
 pub mod sockets;
 #[cfg(windows)]

@@ -68,7 +68,7 @@ pub(crate) async fn serve_api(
     let connections = GracefulShutdown::new();
     let build_responder = |stream: &dyn RawSocket, client_address, is_https| {
         let (application, config) = (application.clone(), config.clone());
-        let refusal = describe_refusal(&stream.as_raw_fd(), connections.count());
+        let refusal = describe_refusal(stream, connections.count());
         Arc::new(Responder { application, config, client_address, is_https, refusal, admission: Notify::new() })
     };
     let admit = |stream: TcpStream, address| {
@@ -99,7 +99,7 @@ pub(crate) async fn serve_api(
 }
 
 /// Returns why `stream` is not served beside `connection_count` others.
-fn describe_refusal(stream: &impl RawSocket, connection_count: usize) -> Option<String> {
+fn describe_refusal(stream: &dyn RawSocket, connection_count: usize) -> Option<String> {
     if connection_count >= MAX_CONNECTIONS {
         return Some(format!("the node has {MAX_CONNECTIONS} open connections, which is the maximum"));
     }
