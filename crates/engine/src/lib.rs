@@ -4,6 +4,5 @@ pub mod event_loop;
 pub mod invitation;
 pub mod listener;
 pub mod peer;
-pub mod profile;
 pub mod settings_store;
 pub mod transport;

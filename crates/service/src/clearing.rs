@@ -9,7 +9,7 @@ use sinbrook_protocol::ledger::{SET_OFF_CLAUSE, Setting};
 use sinbrook_protocol::{Node, TrustlineId};
 use sinbrook_reports::settings::deserialize_present;
 use sinbrook_store::clearing::{ClearingHours, ClearingSchedule, Override, get_time_zone_name};
-use sinbrook_store::local_settings::{LocalSettings, WriteOff, validate_label};
+use sinbrook_store::local_settings::{InvitationState, LocalSettings, WriteOff, validate_label};
 use tokio::sync::watch;
 use utoipa::ToSchema;
 
@@ -69,9 +69,9 @@ impl Service {
                 local_settings.clearing_hours = Some(Override { value, configured: config.clearing_hours });
             }
             // No holder has told whether they were used or revoked since.
-            local_settings
-                .invitations
-                .retain(|_, issued| issued.accepted_by.is_some() || Some(issued.created_at) > confirmed_restore);
+            local_settings.invitations.retain(|_, record| {
+                record.state != InvitationState::Open || Some(record.created_at) > confirmed_restore
+            });
             local_settings
                 .default_set_off
                 .to_settings()

@@ -1,8 +1,8 @@
 //! From typed requests to the documents of the ledger.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use sinbrook_client::api::{Receipt, SaveState};
+use sinbrook_client::api::Receipt;
 use sinbrook_protocol::ledger::{
     Document, DocumentBody, HoldReason, MAX_NAMED_INVOICES, ReleaseTarget, Submission, SubmitOptions,
 };
@@ -92,26 +92,6 @@ impl Service {
         requests: Vec<Result<DocumentRequest, ServiceError>>,
         raises_limit: bool,
     ) -> Result<Vec<Result<Receipt, ServiceError>>, ServiceError> {
-        let is_credit = |request: &&_| matches!(request, DocumentRequest::CreditNote(_) | DocumentRequest::Payment(_));
-        let credits = requests.iter().flatten().filter(|request| raises_limit && is_credit(request));
-        let credited_ids: BTreeSet<_> = credits.map(DocumentRequest::get_trustline_id).collect();
-        let old_limits = self.read_accepted_limits(credited_ids.clone()).await;
-        let receipts = self.submit_requests(requests, raises_limit).await?;
-        if !credited_ids.is_empty() {
-            // An earlier invitation must not lower a limit that is raised, or that a queued document may raise.
-            let is_queued = receipts.iter().flatten().any(|receipt| receipt.state == SaveState::Queued);
-            let mut limits = self.read_accepted_limits(credited_ids).await;
-            limits.retain(|id, limit| is_queued || old_limits.get(id) != Some(limit));
-            self.endpoint.invitations.supersede_invitations(limits.into_keys().collect()).await?;
-        }
-        Ok(receipts)
-    }
-
-    async fn submit_requests(
-        &self,
-        requests: Vec<Result<DocumentRequest, ServiceError>>,
-        raises_limit: bool,
-    ) -> Result<Vec<Result<Receipt, ServiceError>>, ServiceError> {
         let valid =
             Vec::from_iter(requests.iter().enumerate().filter_map(|(index, item)| Some((index, item.as_ref().ok()?))));
         self.adopt_source(&valid).await;
@@ -141,17 +121,5 @@ impl Service {
         };
         let receipts = self.submit_documents(build_all).await;
         if plans.is_empty() { Ok(receipts) } else { self.finish_plans(plans, receipts).await }
-    }
-
-    /// Returns this firm's `accepted_limit` on each of the trustlines `ids` that exists.
-    async fn read_accepted_limits(&self, ids: BTreeSet<TrustlineId>) -> BTreeMap<TrustlineId, Amount> {
-        if ids.is_empty() {
-            return BTreeMap::new();
-        }
-        let read_limits = |node: &Node| {
-            let views = ids.into_iter().filter_map(|id| Some(node.get_trustline(node.find_link(id)?)));
-            views.map(|view| (view.id, view.record.state.parties[view.side].terms.accepted_limit)).collect()
-        };
-        self.engine.read_uncommitted(read_limits).await
     }
 }

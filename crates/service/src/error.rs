@@ -136,14 +136,12 @@ impl From<ReportError> for ServiceError {
 
 impl From<InvitationError> for ServiceError {
     fn from(error: InvitationError) -> Self {
-        let code = match error {
-            InvitationError::Invalid(_) => ErrorCode::Invalid,
-            InvitationError::Refused(_) | InvitationError::Used => ErrorCode::InvitationRefused,
-            InvitationError::CodeInUse { .. } => ErrorCode::Conflict,
-            InvitationError::Unreachable(_) => ErrorCode::Unreachable,
-            InvitationError::LocalSettings(cause) => return cause.into(),
-        };
-        Self::new(code, error)
+        match error {
+            InvitationError::Refused(_) => Self::new(ErrorCode::InvitationRefused, error),
+            InvitationError::Unreachable(_) => Self::new(ErrorCode::Unreachable, error),
+            InvitationError::Opening(cause) => cause.into(),
+            InvitationError::LocalSettings(cause) => cause.into(),
+        }
     }
 }
 

@@ -1,66 +1,49 @@
-//! Making, previewing and accepting invitations.
+//! Lists, previews and accepts invitations.
+
+use std::sync::Arc;
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use sinbrook_client::api::SetOffChange;
-use sinbrook_engine::invitation::{Draft, InvitationError};
+use sinbrook_engine::invitation::{InvitationError, REVOKED_REFUSAL, check_expiry, has_side_opened};
 use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
-use sinbrook_protocol::ledger::{SET_OFF_CLAUSE, Terms};
-use sinbrook_protocol::{Amount, PublicKey, Time, TrustlineId};
+use sinbrook_protocol::ledger::{DocumentKey, DocumentKind, Profile, SET_OFF_CLAUSE, Setting, Terms};
+use sinbrook_protocol::{Amount, Node, PublicKey, Signer, TrustlineId};
 use sinbrook_reports::settings::SetOffControl;
 use sinbrook_reports::{Page, Search};
-use sinbrook_store::local_settings::{Acceptance, Invitation, IssuedInvitation, LocalSettings, OmittedLimits};
+use sinbrook_store::local_settings::{Invitation, InvitationRecord, InvitationState, LocalSettings};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ErrorCode, PageQuery, Service, ServiceError};
-
-/// The inviter's side of a future trustline.
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct InvitationRequest {
-    /// The most that the invited firm may owe this firm. The default is zero.
-    #[schema(value_type = Option<String>)]
-    pub granted_limit: Option<Amount>,
-    /// The most that this firm is willing to owe the invited firm. The default is zero.
-    #[schema(value_type = Option<String>)]
-    pub accepted_limit: Option<Amount>,
-    /// The sum of its invoices that is approved automatically per day. The default is that of an existing trustline,
-    /// and else `accepted_limit`.
-    #[schema(value_type = Option<String>)]
-    pub daily_approval_limit: Option<Amount>,
-    /// The set-off terms that both firms accept. An omitted field is that of `default_set_off`.
-    pub set_off: Option<SetOffChange>,
-    /// The code that the trustline gets. The invitation replaces an unused one with the same code. If that is open,
-    /// and has another `label` or lacks this request's `request_id`, the request is refused.
-    pub account_code: Option<String>,
-    /// A note of whom it is for, which the invited firm does not see.
-    pub label: Option<String>,
-    /// A unique text of up to 200 bytes. A repeat with it returns the same invitation while that is unused, or replaces
-    /// it if the terms differ.
-    pub request_id: Option<String>,
-    /// One of the invited firm's addresses, which this node dials. It is required if this node has no address.
-    pub peer_address: Option<String>,
-    /// The default is 14 days from now.
-    #[schema(value_type = Option<String>, format = DateTime)]
-    pub expires_at: Option<Timestamp>,
-}
+use crate::account_codes::check_promised_code;
+use crate::issuing::remove_expired_records;
+use crate::{ErrorCode, InvitationRequest, PageQuery, Service, ServiceError};
 
 #[derive(Serialize, ToSchema)]
+#[schema(as = InvitationState)]
 #[serde(rename_all = "snake_case")]
-enum InvitationState {
+enum ListedState {
     Open,
     Accepted,
     Expired,
+    /// This firm has accepted it, and its inviter has not answered.
+    Waiting,
+    /// The inviter has refused this firm's acceptance.
+    Refused,
 }
 
-/// An invitation that this firm made.
+/// An invitation that this firm has made, or an acceptance that has opened no trustline.
 #[derive(Serialize, ToSchema)]
 pub struct InvitationItem {
     id: String,
     /// The string to send. It is a secret, so the list omits it without `include_text`.
     #[serde(skip_serializing_if = "Option::is_none")]
     invitation: Option<String>,
-    state: InvitationState,
+    state: ListedState,
+    /// Another firm has made it.
+    received: bool,
+    /// The inviter, or the firm that has accepted it.
+    peer_name: Option<String>,
+    /// The cause of a refusal, or that an existing trustline has kept its terms.
+    message: Option<String>,
     label: Option<String>,
     account_code: Option<String>,
     #[schema(value_type = String)]
@@ -76,31 +59,6 @@ pub struct InvitationItem {
     /// The trustline that it opened.
     #[schema(value_type = Option<String>)]
     trustline_id: Option<TrustlineId>,
-}
-
-impl From<&IssuedInvitation> for InvitationItem {
-    fn from(issued: &IssuedInvitation) -> Self {
-        let invitation = &issued.invitation;
-        let state = match issued.accepted_by {
-            Some(_) => InvitationState::Accepted,
-            None if issued.is_open(read_wall_clock()) => InvitationState::Open,
-            None => InvitationState::Expired,
-        };
-        Self {
-            id: invitation.get_id(),
-            invitation: None,
-            state,
-            label: issued.label.clone(),
-            account_code: issued.account_code.clone(),
-            granted_limit: invitation.terms.granted_limit,
-            accepted_limit: invitation.terms.accepted_limit,
-            set_off: invitation.get_set_off_terms().into(),
-            set_off_clause: SET_OFF_CLAUSE,
-            peer_address: invitation.peer_address.clone(),
-            expires_at: to_timestamp(invitation.expires_at),
-            trustline_id: issued.accepted_by.map(|peer_key| TrustlineId::from_keys(invitation.inviter_key, peer_key)),
-        }
-    }
 }
 
 /// Selects invitations.
@@ -131,35 +89,38 @@ pub struct InvitationPreview {
     /// The most that this firm could owe the inviter.
     #[schema(value_type = String)]
     accepted_limit: Amount,
-    /// This firm's setting on an existing trustline, which stays. Null means `accepted_limit`.
+    /// Always null, which means `accepted_limit`.
     #[schema(value_type = Option<String>)]
     daily_approval_limit: Option<Amount>,
     #[schema(value_type = String, format = DateTime)]
     expires_at: Timestamp,
-    /// The terms that will apply: the strictest of the invitation, an existing trustline and this firm's default.
+    /// The terms of a new trustline: the stricter of the invitation and this firm's default.
     set_off: SetOffControl,
     /// What both firms accept with the invitation.
     set_off_clause: &'static str,
-    /// The two firms already have a trustline, whose limits the invitation would replace. Where it offers zero, this
-    /// firm's side keeps its limit. The preview shows that limit if the inviter keeps its own too, as after an empty
-    /// cell of an accounts file, and the log is complete. Otherwise it shows zero.
+    /// This firm has a trustline with the inviter. Accepting only reconnects the two nodes, and changes no terms.
+    has_trustline: bool,
+    /// Always false.
     replaces_terms: bool,
 }
 
-/// The invited firm's side. An omitted limit is the offered one; if that is zero, an existing side keeps its own.
-#[derive(Deserialize, ToSchema)]
+/// The invited firm's side of a new trustline.
+#[derive(Default, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AcceptRequest {
     /// The string from the inviter.
-    invitation: String,
+    pub invitation: String,
     /// The code that the trustline gets.
-    account_code: Option<String>,
+    pub account_code: Option<String>,
+    /// The most that the inviter may owe this firm. The default is the offered limit.
     #[schema(value_type = Option<String>)]
-    granted_limit: Option<Amount>,
+    pub granted_limit: Option<Amount>,
+    /// The most that this firm is willing to owe the inviter. The default is the offered limit.
     #[schema(value_type = Option<String>)]
-    accepted_limit: Option<Amount>,
+    pub accepted_limit: Option<Amount>,
+    /// The sum of the inviter's invoices that is approved automatically per day. The default is `accepted_limit`.
     #[schema(value_type = Option<String>)]
-    daily_approval_limit: Option<Amount>,
+    pub daily_approval_limit: Option<Amount>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -178,137 +139,188 @@ pub struct AcceptReceipt {
     trustline_id: TrustlineId,
     peer_name: String,
     state: AcceptanceState,
+    /// This firm's side had opened before, and keeps its terms.
+    had_trustline: bool,
 }
 
 impl Service {
-    /// Makes one invitation for each of `drafts` in a single write, and starts to offer them.
-    pub(crate) async fn issue_invitations(
-        &self,
-        drafts: Vec<Draft>,
-    ) -> Result<Vec<Result<IssuedInvitation, InvitationError>>, ServiceError> {
-        let endpoint = self.endpoint.clone();
-        let issue_all = move |local_settings: &mut LocalSettings| {
-            Ok::<_, ServiceError>(endpoint.invitations.issue_all(local_settings, drafts))
-        };
-        let results = self.local_settings.update(issue_all).await?;
-        for issued in results.iter().flatten() {
-            self.endpoint.start_offers(&issued.invitation);
-        }
-        Ok(results)
-    }
-
     /// Makes a single-use invitation.
-    pub async fn create_invitation(&self, request: InvitationRequest) -> Result<InvitationItem, ServiceError> {
-        let InvitationRequest { account_code, label, request_id, peer_address, daily_approval_limit, .. } = request;
-        let terms = Terms {
-            granted_limit: request.granted_limit.unwrap_or_default(),
-            accepted_limit: request.accepted_limit.unwrap_or_default(),
-            daily_approval_limit,
-        };
-        let expires_at = request.expires_at.map(|timestamp| Time(timestamp.as_microsecond()));
-        let set_off = request.set_off.unwrap_or_default().apply(self.local_settings.get().default_set_off);
-        let draft = Draft {
-            terms,
-            omitted_limits: OmittedLimits::default(),
-            set_off,
-            account_code,
-            label,
-            request_id,
-            peer_address,
-            expires_at,
-        };
-        let issued = self.issue_invitations(vec![draft]).await?.remove(0)?;
-        Ok(InvitationItem { invitation: Some(issued.invitation.to_string()), ..(&issued).into() })
+    pub async fn create_invitation(
+        self: &Arc<Self>,
+        request: InvitationRequest,
+    ) -> Result<InvitationItem, ServiceError> {
+        Ok(describe_invitation(&self.issue_invitations(vec![request]).await?.remove(0)?, true))
     }
 
-    /// Returns a page of the invitations that pass the filter, newest first.
-    pub fn list_invitations(
+    /// Returns a page of the invitations that pass `filter`, newest first.
+    pub async fn list_invitations(
         &self,
-        InvitationFilter { search, include_text }: InvitationFilter,
+        filter: InvitationFilter,
         page: PageQuery,
     ) -> Result<Page<InvitationItem>, ServiceError> {
         let local_settings = self.local_settings.get();
-        let is_match = |issued: &&IssuedInvitation| {
-            let texts = [&issued.label, &issued.account_code].map(|text| text.as_deref().unwrap_or_default());
-            search.is_match(texts)
+        let is_listed = move |record: &&InvitationRecord| {
+            let inviter = record.invited_terms.map(|_| &record.invitation.profile.name);
+            let texts = [record.label.as_ref().or(inviter), record.account_code.as_ref()];
+            record.state != InvitationState::Revoked
+                && inviter.and(record.get_peer_key()).is_none()
+                && filter.search.is_match(texts.map(|text| text.map_or("", String::as_str)))
         };
-        let mut invitations: Vec<_> = local_settings.invitations.values().filter(is_match).collect();
-        invitations.sort_by_key(|issued| std::cmp::Reverse(issued.created_at));
-        let build_item = |issued: &IssuedInvitation| InvitationItem {
-            invitation: (include_text && issued.is_open(read_wall_clock())).then(|| issued.invitation.to_string()),
-            ..issued.into()
+        let read_page = move |node: &Node| {
+            let mut records = Vec::from_iter(local_settings.invitations.values().filter(is_listed));
+            records.sort_by_key(|record| std::cmp::Reverse(record.created_at));
+            page.select_page(records.into_iter(), |record| {
+                let mut item = describe_invitation(record, filter.include_text);
+                if let Some(link) = item.trustline_id.and_then(|id| node.find_link(id)) {
+                    let (view, number) = (node.get_trustline(link), record.invitation.get_document_number());
+                    let key = DocumentKey { issuer: view.side, kind: DocumentKind::Open, number };
+                    let has_other_opening =
+                        view.record.state.parties[view.side].has_opened() && node.find_document(link, &key).is_none();
+                    item.peer_name = Some(view.get_peer_name().to_owned()).filter(|name| !name.is_empty());
+                    item.message =
+                        has_other_opening.then(|| "The trustline existed already, and has kept its terms.".into());
+                }
+                item
+            })
         };
-        page.select_page(invitations.into_iter(), build_item)
-    }
-
-    /// Revokes the unused invitation `id`.
-    pub async fn revoke_invitation(&self, id: String) -> Result<(), ServiceError> {
-        let revoke = move |local_settings: &mut LocalSettings| match local_settings.invitations.remove(&id) {
-            Some(IssuedInvitation { accepted_by: None, invitation, .. }) => {
-                // The offers continue, so that an acceptance which waits for them gets its refusal.
-                local_settings
-                    .revoked_offers
-                    .extend(invitation.peer_address.map(|address| (id, (address, invitation.expires_at))));
-                Ok(())
-            }
-            Some(_) => {
-                let message = format!("invitation {id} has been accepted; close its trustline instead");
-                Err(ServiceError::new(ErrorCode::Conflict, message))
-            }
-            None => Err(ServiceError::not_found(format!("there is no invitation {id:?}"))),
-        };
-        self.local_settings.update(revoke).await?;
-        self.engine.store_decisions().await;
-        Ok(())
+        self.engine.read(read_page).await
     }
 
     /// Returns the name and the terms of another firm's invitation `text`.
     pub async fn preview_invitation(&self, text: &str) -> Result<InvitationPreview, ServiceError> {
-        let (invitation, invitations) =
-            (text.parse::<Invitation>().map_err(ServiceError::invalid)?, &self.endpoint.invitations);
-        invitations.check_invitation(&invitation)?;
-        let set_off = invitations.predict_set_off(&invitation).await.into();
-        let terms = invitations.predict_terms(&invitation).await;
-        let Invitation { inviter_key, profile, expires_at, .. } = invitation;
-        let id = TrustlineId::from_keys(invitations.own_key, inviter_key);
+        let (invitation, id) = self.parse_invitation(text)?;
         Ok(InvitationPreview {
-            peer_name: profile.name,
-            peer_key: inviter_key,
-            currency: profile.currency,
-            granted_limit: terms.granted_limit,
-            accepted_limit: terms.accepted_limit,
-            daily_approval_limit: terms.daily_approval_limit,
-            expires_at: to_timestamp(expires_at),
-            set_off,
+            set_off: invitation.get_set_off_terms().intersect_terms(self.local_settings.get().default_set_off).into(),
             set_off_clause: SET_OFF_CLAUSE,
-            replaces_terms: self.engine.read(move |node| node.find_link(id).is_some()).await,
+            peer_name: invitation.profile.name,
+            peer_key: invitation.inviter_key,
+            currency: invitation.profile.currency,
+            granted_limit: invitation.terms.accepted_limit,
+            accepted_limit: invitation.terms.granted_limit,
+            daily_approval_limit: None,
+            expires_at: to_timestamp(invitation.expires_at),
+            has_trustline: self.engine.read(move |node| has_side_opened(node, id)).await,
+            replaces_terms: false,
         })
     }
 
-    /// Accepts another firm's invitation.
+    /// Accepts another firm's invitation. A repeat finishes an interrupted call, and may give other limits.
     pub async fn accept_invitation(&self, request: AcceptRequest) -> Result<AcceptReceipt, ServiceError> {
-        let invitation: Invitation = request.invitation.parse().map_err(ServiceError::invalid)?;
-        let trustline_id = TrustlineId::from_keys(self.endpoint.invitations.own_key, invitation.inviter_key);
-        let peer_name = invitation.profile.name.clone();
-        // A zero may only mean that the inviter gave no limit. If the inviter means zero, its side enforces that.
-        let omitted_limits = OmittedLimits {
-            granted_limit: request.granted_limit.is_none() && invitation.terms.accepted_limit == Amount::ZERO,
-            accepted_limit: request.accepted_limit.is_none() && invitation.terms.granted_limit == Amount::ZERO,
-        };
+        let AcceptRequest { invitation, account_code, granted_limit, accepted_limit, daily_approval_limit } = request;
+        let (invitation, trustline_id) = self.parse_invitation(&invitation)?;
+        let (id, peer_name) = (invitation.get_id(), invitation.profile.name.clone());
+        let previous = self.local_settings.get().invitations.get(&id).cloned();
+        let was_waiting = previous.as_ref().is_some_and(|record| record.state == InvitationState::Waiting);
+        let has_opened = self.engine.read_uncommitted(move |node| has_side_opened(node, trustline_id)).await;
+        let own_key = self.identity.get_public_key();
+        if !was_waiting && self.endpoint.invitations.is_logged(&invitation, invitation.inviter_key, own_key).await {
+            return Err(build_used_error());
+        }
         let terms = Terms {
-            granted_limit: request.granted_limit.unwrap_or(invitation.terms.accepted_limit),
-            accepted_limit: request.accepted_limit.unwrap_or(invitation.terms.granted_limit),
-            daily_approval_limit: request.daily_approval_limit,
+            granted_limit: granted_limit.unwrap_or(invitation.terms.accepted_limit),
+            accepted_limit: accepted_limit.unwrap_or(invitation.terms.granted_limit),
+            daily_approval_limit,
         };
-        let acceptance = Acceptance {
+        terms.to_settings().iter().try_for_each(Setting::validate).map_err(ServiceError::invalid)?;
+        // The repeat of an interrupted call finds the side that it has opened with these limits.
+        let is_repeat = was_waiting && previous.as_ref().is_some_and(|record| record.invited_terms == Some(terms));
+        if has_opened && !is_repeat && granted_limit.or(accepted_limit).or(daily_approval_limit).is_some() {
+            let message = "the trustline exists, and an invitation changes none of its terms; accept it without \
+                           limits, and change the limits of the trustline";
+            return Err(ServiceError::new(ErrorCode::Conflict, message));
+        }
+        let record = InvitationRecord {
             invitation,
-            terms,
-            omitted_limits,
-            account_code: request.account_code,
-            last_created_at: Time::default(),
+            state: InvitationState::Waiting,
+            created_at: read_wall_clock(),
+            invited_terms: Some(terms),
+            account_code,
+            label: None,
+            request_id: None,
         };
-        let is_complete = self.endpoint.accept_invitation(acceptance).await?;
-        let state = if is_complete { AcceptanceState::Accepted } else { AcceptanceState::Waiting };
-        Ok(AcceptReceipt { trustline_id, peer_name, state })
+        self.store_acceptance(record.clone(), trustline_id).await?;
+        let result = self.endpoint.send_first_acceptance(record.clone(), was_waiting).await;
+        if let Err(InvitationError::Refused(_) | InvitationError::Unreachable(_)) = result {
+            let remove_acceptance = move |local_settings: &mut LocalSettings| {
+                local_settings.invitations.retain(|key, other| *key != id || other.state != InvitationState::Waiting);
+                Ok::<_, ServiceError>(())
+            };
+            self.local_settings.update(remove_acceptance).await?;
+        }
+        self.endpoint.start_attempts(&record);
+        let state = if result? { AcceptanceState::Accepted } else { AcceptanceState::Waiting };
+        Ok(AcceptReceipt { trustline_id, peer_name, state, had_trustline: has_opened && !was_waiting })
+    }
+
+    /// Keeps `record` until the inviter has answered, unless its account code belongs to another firm than that of `id`.
+    async fn store_acceptance(&self, record: InvitationRecord, id: TrustlineId) -> Result<(), ServiceError> {
+        let own_key = self.identity.get_public_key();
+        let store = move |local_settings: &mut LocalSettings| {
+            if let Some(code) = &record.account_code {
+                local_settings.check_account_code(code, Some(id)).map_err(ServiceError::invalid)?;
+                check_promised_code(local_settings, code, own_key, id)?;
+            }
+            remove_expired_records(local_settings, record.created_at);
+            local_settings.invitations.insert(record.invitation.get_id(), record);
+            Ok(())
+        };
+        self.local_settings.update(store).await
+    }
+
+    /// Returns the invitation in `text` and the id of its trustline, after the checks that need no answer of the inviter.
+    fn parse_invitation(&self, text: &str) -> Result<(Invitation, TrustlineId), ServiceError> {
+        let invitation: Invitation = text.parse().map_err(ServiceError::invalid)?;
+        let (Profile { name, currency, .. }, own_key) = (&invitation.profile, self.identity.get_public_key());
+        if invitation.inviter_key == own_key {
+            return Err(ServiceError::invalid("this node made the invitation; send it to the other firm"));
+        }
+        if *currency != self.config.currency {
+            return Err(ServiceError::invalid(format!(
+                "{name} uses {currency}, but this node uses {}",
+                self.config.currency
+            )));
+        }
+        match self.local_settings.get().invitations.get(&invitation.get_id()).map(|record| &record.state) {
+            Some(InvitationState::Accepted(_)) => return Err(build_used_error()),
+            // A repeat may not be able to reach the inviter.
+            Some(InvitationState::Refused(cause)) if cause == REVOKED_REFUSAL => {
+                return Err(ServiceError::new(ErrorCode::InvitationRefused, format!("{name} refused: {cause}")));
+            }
+            _ => check_expiry(&invitation)?,
+        }
+        let id = TrustlineId::from_keys(own_key, invitation.inviter_key);
+        Ok((invitation, id))
+    }
+}
+
+fn build_used_error() -> ServiceError {
+    ServiceError::new(ErrorCode::InvitationRefused, "this firm has already accepted the invitation, so nothing changed")
+}
+
+fn describe_invitation(record: &InvitationRecord, includes_text: bool) -> InvitationItem {
+    let (invitation, terms) = (&record.invitation, record.invited_terms.unwrap_or(record.invitation.terms));
+    let (state, message) = match &record.state {
+        InvitationState::Accepted(_) => (ListedState::Accepted, None),
+        InvitationState::Refused(cause) => (ListedState::Refused, Some(cause.escape_debug().to_string())),
+        _ if !record.is_pending(read_wall_clock()) => (ListedState::Expired, None),
+        InvitationState::Waiting => (ListedState::Waiting, None),
+        InvitationState::Open | InvitationState::Revoked => (ListedState::Open, None),
+    };
+    InvitationItem {
+        id: invitation.get_id(),
+        invitation: (includes_text && matches!(state, ListedState::Open)).then(|| invitation.to_string()),
+        state,
+        received: record.invited_terms.is_some(),
+        peer_name: record.invited_terms.map(|_| invitation.profile.name.clone()),
+        message,
+        label: record.label.clone(),
+        account_code: record.account_code.clone(),
+        granted_limit: terms.granted_limit,
+        accepted_limit: terms.accepted_limit,
+        set_off: invitation.get_set_off_terms().into(),
+        set_off_clause: SET_OFF_CLAUSE,
+        peer_address: invitation.peer_address.clone(),
+        expires_at: to_timestamp(invitation.expires_at),
+        trustline_id: record.get_peer_key().map(|peer_key| TrustlineId::from_keys(invitation.inviter_key, peer_key)),
     }
 }

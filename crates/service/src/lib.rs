@@ -25,10 +25,12 @@ mod error;
 mod exports;
 mod imports;
 mod invitations;
+mod issuing;
 mod keys;
 mod links;
 mod outbox;
 pub mod own_key;
+mod own_side;
 mod page;
 mod receipt;
 pub mod recover;
@@ -53,7 +55,6 @@ use std::sync::Arc;
 use sinbrook_client::api::BackupStatus;
 use sinbrook_engine::event_loop::{EngineHandle, RecoveryEvent};
 use sinbrook_engine::peer::Endpoint;
-use sinbrook_engine::profile::announce_profile;
 use sinbrook_engine::settings_store::SettingsStore;
 use sinbrook_platform::descriptors::get_file_task_count;
 use sinbrook_protocol::{Identity, Node, Signer};
@@ -64,6 +65,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{Mutex, Semaphore, watch};
 
 use crate::books::ReportDatabase;
+use crate::own_side::announce_profile;
 
 pub use account_codes::AccountResult;
 pub use bank::{BankOptions, PostedDay};
@@ -73,9 +75,8 @@ pub use clearing_state::find_state;
 pub use downloads::{Download, DownloadFile, ProvisionalQuery, StaleQuery};
 pub use error::{ErrorCode, ServiceError};
 pub use exports::{ExportQuery, StatementQuery};
-pub use invitations::{
-    AcceptReceipt, AcceptRequest, InvitationFilter, InvitationItem, InvitationPreview, InvitationRequest,
-};
+pub use invitations::{AcceptReceipt, AcceptRequest, InvitationFilter, InvitationItem, InvitationPreview};
+pub use issuing::InvitationRequest;
 pub use keys::KeyApproval;
 pub use outbox::{DocumentFilter, QueuedDocument, RefusedDocument};
 pub use page::PageQuery;

@@ -6,7 +6,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use sinbrook_client::api::{Holder, Phrase, Recovery, RecoveryState};
 use sinbrook_engine::event_loop::RecoveryEvent;
-use sinbrook_engine::profile::announce_profile;
 use sinbrook_engine::settings_store::SettingsWriter;
 use sinbrook_formats::calendar::to_timestamp;
 use sinbrook_protocol::recovery::{HolderStatus, MAX_HOLDER_COUNT, RecoveryOptions};
@@ -19,6 +18,7 @@ use sinbrook_store::phrase::RecoveryPhrase;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::links::build_peer_reference;
+use crate::own_side::announce_profile;
 use crate::{Service, ServiceError};
 
 const STORE_TIMEOUT: Duration = Duration::from_secs(60);

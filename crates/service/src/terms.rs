@@ -2,8 +2,6 @@
 
 use serde::Deserialize;
 use sinbrook_client::api::{OpenReceipt, OpenRequest, Receipt, SetOffChange};
-use sinbrook_engine::invitation::Statement;
-use sinbrook_engine::profile::{build_change, build_own_party};
 use sinbrook_protocol::ledger::{
     Document, DocumentBody, Profile, SET_OFF_CLAUSE_VERSION, SetOffTerms, Setting, Side, Terms,
 };
@@ -14,6 +12,7 @@ use tokio::sync::oneshot;
 use utoipa::ToSchema;
 
 use crate::links::find_link;
+use crate::own_side::build_change;
 use crate::{Service, ServiceError};
 
 /// New limits. An omitted field stays as it is.
@@ -50,15 +49,6 @@ pub struct TrustlineSetOffChange {
 }
 
 impl LimitChange {
-    /// Returns `terms` with this change.
-    pub(crate) fn apply(self, terms: Terms) -> Terms {
-        Terms {
-            granted_limit: self.granted_limit.unwrap_or(terms.granted_limit),
-            accepted_limit: self.accepted_limit.unwrap_or(terms.accepted_limit),
-            daily_approval_limit: self.daily_approval_limit.unwrap_or(terms.daily_approval_limit),
-        }
-    }
-
     /// Returns a warning if the peer's side keeps one of the limits of this change lower.
     pub(crate) fn describe_lower_limits(self, node: &Node, link: LinkId) -> Option<String> {
         let view = node.get_trustline(link);
@@ -82,39 +72,31 @@ impl LimitChange {
     }
 }
 
-/// The side that a request names, and what it states about it.
+/// A trustline, and the change of this firm's side.
 type Change = Result<(LinkId, DocumentBody), ServiceError>;
-
-/// A trustline, and the document that opens this side unless it is already open as requested.
-struct Opening {
-    trustline_id: TrustlineId,
-    document: Option<(LinkId, Document)>,
-    statement: Statement,
-}
 
 impl Service {
     /// Opens this firm's side with each peer of `requests`, or replaces its terms. An `Err` item is passed through.
     pub async fn open_trustlines(
         &self,
         requests: Vec<Result<OpenRequest, ServiceError>>,
-    ) -> Result<Vec<Result<OpenReceipt, ServiceError>>, ServiceError> {
+    ) -> Vec<Result<OpenReceipt, ServiceError>> {
         let (own_key, profile) = (self.identity.get_public_key(), self.config.get_profile());
         let set_off = self.local_settings.get().default_set_off;
         let add_all = move |node: &mut Node| -> Vec<_> {
             requests.into_iter().map(|request| add_trustline(node, own_key, &profile, set_off, request?)).collect()
         };
         let openings = self.engine.update(add_all).await;
-        let statements = openings.iter().flatten().map(|opening| (opening.trustline_id, opening.statement.clone()));
-        self.endpoint.invitations.record_statements(statements.collect()).await?;
-        let documents = openings.iter().flatten().filter_map(|opening| opening.document.clone()).collect();
-        let mut results = self.engine.submit_all(documents).await.into_iter();
-        let mut build_receipt = |opening: Opening| {
-            let result = opening.document.and_then(|_| results.next()).transpose()?;
-            let Receipt { state, effect, .. } =
-                result.map_or_else(|| Receipt::without_effect("it is open"), Into::into);
-            Ok(OpenReceipt { trustline_id: opening.trustline_id, state, effect })
+        let ids = Vec::from_iter(openings.iter().map(|opening| opening.as_ref().ok().map(|(id, _)| *id)));
+        let receipts = self.submit_changes(|_| openings.into_iter().map(|opening| Ok(opening?.1)).collect()).await;
+        let build_receipt = |(receipt, id): (Result<Receipt, _>, Option<_>)| {
+            receipt.map(|Receipt { state, effect, .. }| OpenReceipt {
+                trustline_id: id.expect("a refused item has no receipt"),
+                state,
+                effect,
+            })
         };
-        Ok(openings.into_iter().map(|opening| build_receipt(opening?)).collect())
+        receipts.into_iter().zip(ids).map(build_receipt).collect()
     }
 
     /// Changes this firm's limits on trustline `id`.
@@ -173,23 +155,11 @@ impl Service {
     /// Derives changes from the current terms and issues them in one step, so that concurrent requests lose none.
     pub(crate) async fn submit_changes(
         &self,
-        build_changes: impl FnOnce(&Node) -> Vec<Change> + Clone + Send + 'static,
+        build_changes: impl FnOnce(&Node) -> Vec<Change> + Send + 'static,
     ) -> Vec<Result<Receipt, ServiceError>> {
-        let list_changes = build_changes.clone();
-        let list_statements = move |node: &Node| -> Vec<_> {
-            let build_statement = |(link, body)| (node.get_trustline(link).id, plan_change(node, link, body).0);
-            list_changes(node).into_iter().map(|change| change.ok().map(build_statement)).collect()
-        };
-        let statements = self.engine.read_uncommitted(list_statements).await;
-        let change_count = statements.len();
-        if let Err(error) =
-            self.endpoint.invitations.record_statements(statements.into_iter().flatten().collect()).await
-        {
-            return vec![Err(error.into()); change_count];
-        }
         let (flag_sender, unchanged_flags) = oneshot::channel::<Vec<_>>();
         let submit = self.submit_documents(move |node| {
-            let build_document = |change: Change| change.map(|(link, body)| plan_change(node, link, body).1);
+            let build_document = |change: Change| change.map(|(link, body)| build_change(node, link, body));
             let changes = Vec::from_iter(build_changes(node).into_iter().map(build_document));
             flag_sender.send(changes.iter().map(|change| matches!(change, Ok(None))).collect()).ok();
             changes.into_iter().filter_map(Result::transpose).collect()
@@ -209,7 +179,7 @@ impl Service {
     async fn submit_change(
         &self,
         id: TrustlineId,
-        build_body: impl FnOnce(&Node, LinkId) -> DocumentBody + Clone + Send + 'static,
+        build_body: impl FnOnce(&Node, LinkId) -> DocumentBody + Send + 'static,
     ) -> Result<Receipt, ServiceError> {
         let build_changes = move |node: &Node| vec![find_link(node, id).map(|link| (link, build_body(node, link)))];
         self.submit_changes(build_changes).await.remove(0)
@@ -221,25 +191,14 @@ pub(crate) fn build_amendment(settings: impl IntoIterator<Item = Option<Setting>
     DocumentBody::Amend(settings.into_iter().flatten().collect())
 }
 
-/// Returns what `body` states about this firm's side of `link`, and its document unless that would change nothing.
-pub(crate) fn plan_change(node: &Node, link: LinkId, body: DocumentBody) -> (Statement, Option<(LinkId, Document)>) {
-    let DocumentBody::Amend(settings) = &body else { return (Statement::Change, build_change(node, link, body)) };
-    let (settings, view) = (settings.clone(), node.get_trustline(link));
-    let is_first_opening = settings.contains(&Setting::Open) && !view.record.state.parties[view.side].has_opened();
-    let document = if settings.is_empty() { None } else { build_change(node, link, body) };
-    // A restatement also gets a document while the log may be incomplete.
-    let party = build_own_party(node, link);
-    let is_restatement = document.is_none() || settings.iter().all(|setting| party.has_setting(setting));
-    (if is_restatement || is_first_opening { Statement::Settings(settings) } else { Statement::Change }, document)
-}
-
+/// Adds the trustline of `request`, and returns its id with the change that opens this firm's side.
 fn add_trustline(
     node: &mut Node,
     own_key: PublicKey,
     profile: &Profile,
     default_set_off: SetOffTerms,
     request: OpenRequest,
-) -> Result<Opening, ServiceError> {
+) -> Result<(TrustlineId, (LinkId, DocumentBody)), ServiceError> {
     let OpenRequest { peer_key, address, granted_limit, accepted_limit, daily_approval_limit } = request;
     if peer_key == own_key {
         return Err(ServiceError::invalid("peer_key is this node's own key"));
@@ -258,6 +217,5 @@ fn add_trustline(
     if !has_opened {
         settings.extend(default_set_off.list_restrictions());
     }
-    let (statement, document) = plan_change(node, link, DocumentBody::Amend(settings));
-    Ok(Opening { trustline_id: trustline.id, document, statement })
+    Ok((trustline.id, (link, DocumentBody::Amend(settings))))
 }

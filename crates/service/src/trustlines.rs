@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use serde::Deserialize;
 use sinbrook_client::api::{SetOffConsent, Totals, Trustline, TrustlineSide};
-use sinbrook_engine::profile::list_pending_changes;
 use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
 use sinbrook_protocol::ledger::{Document, Party, Side, Terms, TrustlineState};
 use sinbrook_protocol::{Amount, LinkId, Node, Signer, TrustlineId};
@@ -18,6 +17,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::clearing_state::describe_clearing;
 use crate::error::find_closing_firms;
 use crate::links::{find_caught_up_link, find_link};
+use crate::own_side::list_pending_changes;
 use crate::{PageQuery, Service, ServiceError};
 
 #[derive(Clone, Copy, Default, Deserialize, ToSchema)]

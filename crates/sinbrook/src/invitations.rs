@@ -22,9 +22,9 @@ pub enum Command {
     Invite(InviteArguments),
     /// Show another firm's invitation, and accept it. An omitted limit is the one that it offers
     Accept(AcceptArguments),
-    /// List this firm's invitations, newest first
+    /// List this firm's invitations, and its waiting and refused acceptances
     Invitations(ListArguments),
-    /// Revoke an unused invitation
+    /// Revoke an unused invitation, or give up an acceptance
     Revoke {
         /// Its id in `sinbrook invitations`
         id: String,
@@ -95,7 +95,17 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Invite(arguments) => create_invitation(arguments),
         Command::Accept(arguments) => accept_invitation(arguments),
         Command::Invitations(list) => {
-            let columns = ["id", "state", "account_code", "label", "granted_limit", "accepted_limit", "expires_at"];
+            let columns = [
+                "id",
+                "state",
+                "account_code",
+                "label",
+                "peer_name",
+                "granted_limit",
+                "accepted_limit",
+                "expires_at",
+                "message",
+            ];
             list.print_list("/v1/invitations", &(), &columns)
         }
         Command::Revoke { id, action } => {
@@ -144,10 +154,11 @@ fn accept_invitation(
     request["invitation"] = json!(invitation);
     let receipt: Value = client.post("/v1/invitations/accept", &request)?;
     let text = match receipt["state"].as_str() {
+        Some("accepted") if receipt["had_trustline"] == true => "Accepted: the trustline has kept its terms.",
         Some("accepted") => "Accepted: the trustline is open.",
         _ => {
             "Waiting: the two nodes try to reach each other about once a minute. The trustline then opens, unless the \
-              other firm has revoked the invitation. Repeat this command to see its answer."
+              other firm has revoked the invitation. `sinbrook invitations` shows its answer."
         }
     };
     action.print_result(&receipt, text)
@@ -164,9 +175,8 @@ fn describe_preview(preview: &Value) -> anyhow::Result<String> {
     let [name, key, currency, granted_limit, accepted_limit] =
         ["peer_name", "peer_key", "currency", "granted_limit", "accepted_limit"]
             .map(|field| format_cell(&preview[field]));
-    let warning = if preview["replaces_terms"] == true {
-        "\nThis replaces the limits of your trustline with that key. Its set-off restrictions stay.\n\
-         Where it offers zero, your side keeps its limit, so the other firm's side decides whether that limit ends."
+    let warning = if preview["has_trustline"] == true {
+        "\nYou have a trustline with that key, which keeps its terms. Use `sinbrook limit`, `set-off` or `reopen` to change it."
     } else {
         ""
     };

@@ -220,7 +220,8 @@ fn extract_files(path: &Path) -> Result<BTreeMap<String, String>, StoreError> {
     connection.execute_batch(
         "DROP TABLE files;
          DELETE FROM records WHERE value IS NOT NULL AND (key GLOB 'settings/contacts/acceptances/*'
-             OR (key GLOB 'settings/contacts/invitations/*' AND CAST(value AS TEXT) ->> 'accepted_by' IS NULL));
+             OR (key GLOB 'settings/contacts/invitations/*'
+                 AND coalesce(CAST(value AS TEXT) ->> '$.state.accepted', CAST(value AS TEXT) ->> 'accepted_by') IS NULL));
          COMMIT",
     )?;
     Ok(files)

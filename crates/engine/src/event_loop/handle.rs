@@ -86,16 +86,6 @@ impl EngineHandle {
         self.call_before_barrier(true, |_| ()).await;
     }
 
-    /// Issues `document` on `link`.
-    pub async fn submit_document(&self, link: LinkId, document: Document) -> SubmitResult {
-        self.submit_all(vec![(link, document)]).await.pop().expect("each document has a result")
-    }
-
-    /// Issues `documents` in order, and returns one result for each.
-    pub async fn submit_all(&self, documents: Vec<(LinkId, Document)>) -> Vec<SubmitResult> {
-        self.submit_with(|_| documents.into_iter().map(Ok).collect()).await
-    }
-
     /// Issues the documents that `build` derives from the node, before anything else changes it. Returns one result
     /// for each item of `build`.
     pub async fn submit_with<E: From<SubmitError> + Send + 'static>(

@@ -8,14 +8,14 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_platform::descriptors::get_file_limit;
 use sinbrook_protocol::node::KeyStatus;
-use sinbrook_protocol::{Digest, Node, TrustlineId};
-use sinbrook_store::local_settings::{Acceptance, Invitation, get_invitation_id};
+use sinbrook_protocol::{Digest, Node, PublicKey, TrustlineId};
+use sinbrook_store::local_settings::{Invitation, InvitationRecord, InvitationState, LocalSettings, get_invitation_id};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -50,6 +50,12 @@ impl Default for InvitationTasks {
     }
 }
 
+impl InvitationTasks {
+    fn lock_ids(&self) -> MutexGuard<'_, BTreeSet<String>> {
+        self.invitation_ids.lock().expect("no holder of the lock panics")
+    }
+}
+
 /// An acceptance that the inviter has not answered.
 struct AcceptanceFailure {
     error: DialError,
@@ -60,50 +66,21 @@ struct AcceptanceFailure {
 impl Endpoint {
     /// Finishes interrupted invitations, and offers the open ones again.
     pub async fn resume_invitations(self: Arc<Self>) {
-        let withdrawn_trustlines = self.engine.read_uncommitted(Node::list_withdrawing_trustlines).await;
-        self.invitations.reopen_accepted(&withdrawn_trustlines).await;
-        let local_settings = self.invitations.local_settings.get();
-        local_settings.invitations.values().for_each(|issued| self.start_offers(&issued.invitation));
-        local_settings
-            .revoked_offers
-            .iter()
-            .for_each(|(id, (address, _))| self.repeat_offer(id.clone(), address.clone()));
-        local_settings
-            .acceptances
-            .values()
-            .for_each(|acceptance| self.repeat_acceptance(acceptance.invitation.clone()));
-    }
-
-    /// Dials the `peer_address` of `invitation`, if it has one, for as long as an acceptance may wait there.
-    pub fn start_offers(self: &Arc<Self>, invitation: &Invitation) {
-        if let Some(address) = invitation.peer_address.clone() {
-            self.repeat_offer(invitation.get_id(), address);
+        if let Err(error) = self.invitations.resume_openings().await {
+            tracing::warn!("cannot resume the invitations: {error}");
         }
+        self.invitations.local_settings.get().invitations.values().for_each(|record| self.start_attempts(record));
     }
 
-    fn repeat_offer(self: &Arc<Self>, id: String, address: String) {
-        self.repeat_attempt(id.clone(), move |endpoint| {
-            let (id, address) = (id.clone(), address.clone());
-            async move { Box::pin(endpoint.attempt_offer(&address, &id)).await }
-        });
-    }
-
-    fn repeat_acceptance(self: &Arc<Self>, invitation: Invitation) {
-        if !invitation.list_addresses().is_empty() {
-            self.repeat_attempt(invitation.get_id(), move |endpoint| {
-                let invitation = invitation.clone();
-                async move { Box::pin(endpoint.attempt_acceptance(&invitation)).await }
-            });
-        }
-    }
-
-    /// Calls `attempt` in a task until it returns true, unless invitation `id` has such a task.
-    fn repeat_attempt<F: Future<Output = bool> + Send>(
-        self: &Arc<Self>,
-        id: String,
-        attempt: impl Fn(Arc<Self>) -> F + Send + 'static,
-    ) {
-        if !self.invitation_tasks.invitation_ids.lock().expect("no holder of the lock panics").insert(id.clone()) {
+    /// Repeats the offer or the acceptance of `record` in a task, for as long as it has an address to dial and can
+    /// have an effect. An invitation has at most one such task.
+    pub fn start_attempts(self: &Arc<Self>, record: &InvitationRecord) {
+        let (id, is_received) = (record.invitation.get_id(), record.invited_terms.is_some());
+        let has_address = match is_received {
+            true => record.state == InvitationState::Waiting && !record.invitation.list_addresses().is_empty(),
+            false => record.invitation.peer_address.is_some(),
+        };
+        if !has_address || !self.invitation_tasks.lock_ids().insert(id.clone()) {
             return;
         }
         let (endpoint, started_at) = (self.clone(), Instant::now());
@@ -111,110 +88,95 @@ impl Endpoint {
             loop {
                 endpoint.wait_until_reachable().await;
                 let permit = endpoint.invitation_tasks.attempt_permits.acquire().await;
-                if attempt(endpoint.clone()).await {
+                let record = endpoint.invitations.local_settings.get().invitations.get(&id).cloned();
+                let is_done = match record.filter(|record| read_wall_clock() < record.invitation.expires_at) {
+                    Some(record) if is_received => Box::pin(endpoint.attempt_acceptance(record)).await,
+                    Some(record) => Box::pin(endpoint.attempt_offer(record)).await,
+                    None => true,
+                };
+                if is_done {
                     break;
                 }
                 drop(permit);
                 let interval = started_at.elapsed() / OFFER_AGE_DIVISOR;
                 sleep(add_jitter(interval.clamp(MIN_OFFER_INTERVAL, MAX_OFFER_INTERVAL))).await;
             }
-            endpoint.invitation_tasks.invitation_ids.lock().expect("no holder of the lock panics").remove(&id);
+            endpoint.invitation_tasks.lock_ids().remove(&id);
         });
     }
 
-    /// Offers invitation `id` once. Returns true if no acceptance can wait at `address`.
-    async fn attempt_offer(&self, address: &str, id: &str) -> bool {
-        let (expires_at, acceptance) = {
-            let local_settings = self.invitations.local_settings.get();
-            let (issued, revoked) = (local_settings.invitations.get(id), local_settings.revoked_offers.get(id));
-            let expires_at = issued.map(|issued| issued.invitation.expires_at).or(revoked.map(|(_, time)| *time));
-            (expires_at, issued.and_then(|issued| Some((issued.invitation.clone(), issued.accepted_by?))))
-        };
-        if expires_at.is_none_or(|time| time <= read_wall_clock()) {
-            return true;
-        }
+    /// Offers the invitation of `record` once. Returns true if no acceptance can wait at its `peer_address`.
+    async fn attempt_offer(&self, record: InvitationRecord) -> bool {
+        let (peer_key, invitation) = (record.get_peer_key(), record.invitation);
+        let Some(address) = &invitation.peer_address else { return true };
         // The result of the last offer may not have arrived.
-        if let Some((invitation, peer_key)) = &acceptance
-            && self.invitations.is_logged(invitation, *peer_key, *peer_key).await
+        if let Some(peer_key) = peer_key
+            && self.invitations.is_logged(&invitation, peer_key, peer_key).await
         {
             return true;
         }
-        match self.send_offer(address, id).await {
-            Ok(has_acceptance) => acceptance.is_some() && !has_acceptance,
-            Err(error) => {
-                tracing::debug!(address, "cannot offer an invitation, retrying: {error}");
-                false
-            }
-        }
+        let result = self.send_offer(address, invitation.get_id()).await;
+        let result =
+            result.inspect_err(|error| tracing::debug!(address, "cannot offer an invitation, retrying: {error}"));
+        result.is_ok_and(|has_acceptance| peer_key.is_some() && !has_acceptance)
     }
 
-    /// Sends the stored acceptance of `invitation` once. Returns true if it needs no further attempt.
-    async fn attempt_acceptance(&self, invitation: &Invitation) -> bool {
-        let stored = self.invitations.local_settings.get().acceptances.get(&invitation.inviter_key).cloned();
-        if stored.is_none_or(|stored| stored.invitation != *invitation) || invitation.expires_at <= read_wall_clock() {
-            return true;
-        }
-        if let Ok((result, peer, address)) = self.send_acceptance(invitation).await
-            && let Err(error) = self.take_result(invitation, peer, Some(address), result).await
+    /// Sends the acceptance of `record` once, unless a later one waits for its inviter. Returns true if it has ended.
+    async fn attempt_acceptance(&self, record: InvitationRecord) -> bool {
+        let has_ended = record.state != InvitationState::Waiting;
+        if self.find_waiting_acceptance(record.invitation.inviter_key).as_ref() == Some(&record)
+            && let Ok((result, peer, address)) = self.send_acceptance(&record.invitation).await
+            && let Err(error) = self.take_result(record, peer, Some(address), result).await
         {
             tracing::warn!(peer_key = %peer.first_key, "cannot finish an acceptance, retrying: {error}");
         }
-        false
+        has_ended
     }
 
-    /// Accepts an invitation. Returns `false` if the trustline opens only once the two nodes have reached each other.
-    pub async fn accept_invitation(self: &Arc<Self>, acceptance: Acceptance) -> Result<bool, InvitationError> {
-        let invitation = acceptance.invitation.clone();
-        let previous = self.invitations.store_acceptance(acceptance).await?;
-        let result = self.send_first_acceptance(&invitation, previous).await;
-        // Whatever is still stored waits for the inviter.
-        if let Some(stored) = self.invitations.local_settings.get().acceptances.get(&invitation.inviter_key) {
-            self.repeat_acceptance(stored.invitation.clone());
-        }
-        result
-    }
-
-    async fn send_first_acceptance(
+    /// Sends the stored acceptance of `record`. Returns `false` if it must wait until the two nodes reach each other,
+    /// which one that `was_waiting` always does.
+    pub async fn send_first_acceptance(
         &self,
-        invitation: &Invitation,
-        previous: Option<Acceptance>,
+        record: InvitationRecord,
+        was_waiting: bool,
     ) -> Result<bool, InvitationError> {
-        let own_address = self.peers.list_own_addresses().pop();
+        let (invitation, own_address) = (&record.invitation, self.peers.list_own_addresses().pop());
         let is_offered = own_address.is_some() && invitation.peer_address.is_some();
-        let is_repeat = previous.as_ref().is_some_and(|previous| previous.invitation == *invitation);
-        let error = match self.send_acceptance(invitation).await {
-            Ok((Ok(()), peer, address)) => {
-                return self.take_result(invitation, peer, Some(address), Ok(())).await.map(|()| true);
-            }
+        match self.send_acceptance(invitation).await {
+            Ok((Ok(()), peer, address)) => self.take_result(record, peer, Some(address), Ok(())).await.map(|()| true),
             Ok((Err(cause), ..)) => {
-                InvitationError::Refused(format!("{} refused: {}", invitation.profile.name, cause.escape_debug()))
+                Err(InvitationError::Refused(format!("{} refused: {}", invitation.profile.name, cause.escape_debug())))
             }
-            Err(failure) if failure.is_proof_sent || is_offered || is_repeat => return Ok(false),
-            Err(failure) => describe_unreachable(invitation, failure.error, own_address),
-        };
-        self.invitations.discard_acceptance(invitation.clone(), previous, false).await?;
-        Err(error)
+            Err(failure) if failure.is_proof_sent || is_offered || was_waiting => Ok(false),
+            Err(failure) => Err(describe_unreachable(invitation, failure.error, own_address)),
+        }
     }
 
-    /// Completes or discards the stored acceptance of `invitation`, according to the `result` of `inviter`.
+    /// Completes the acceptance of `record`, or records its refusal, according to the `result` of `inviter`.
     async fn take_result(
         &self,
-        invitation: &Invitation,
+        record: InvitationRecord,
         inviter: Peer,
         dial_address: Option<String>,
         result: AdmissionResult,
     ) -> Result<(), InvitationError> {
-        if let Err(cause) = result {
-            tracing::warn!(peer_key = %inviter.first_key, "the inviter refused the acceptance: {}", cause.escape_debug());
-            return match cause.as_str() {
-                DISK_REFUSAL => Ok(()),
-                cause => {
-                    Ok(self.invitations.discard_acceptance(invitation.clone(), None, cause == REVOKED_REFUSAL).await?)
-                }
-            };
+        match result {
+            Ok(()) => {
+                self.approve_new_peer(inviter).await?;
+                self.invitations.complete_acceptance(record, dial_address).await
+            }
+            Err(cause) if cause == DISK_REFUSAL => Ok(()),
+            Err(cause) => {
+                let record_refusal = move |local_settings: &mut LocalSettings| {
+                    let stored = local_settings.invitations.get_mut(&record.invitation.get_id());
+                    if let Some(stored) = stored.filter(|stored| stored.state == InvitationState::Waiting) {
+                        stored.state = InvitationState::Refused(cause);
+                    }
+                    Ok(())
+                };
+                self.invitations.local_settings.update(record_refusal).await
+            }
         }
-        self.approve_new_peer(inviter).await?;
-        self.invitations.complete_acceptance(invitation, dial_address).await
     }
 
     /// Returns the inviter's answer, and the address that reached it.
@@ -237,10 +199,10 @@ impl Endpoint {
     }
 
     /// Returns whether the firm at `address` had a waiting acceptance.
-    async fn send_offer(&self, address: &str, id: &str) -> io::Result<bool> {
+    async fn send_offer(&self, address: &str, id: String) -> io::Result<bool> {
         let (mut stream, peer) = self.connect_address(address, None).await.map_err(io::Error::other)?;
         let exchange = async {
-            write_message(&mut stream, &AdmissionRequest::Offer { id: id.into() }).await?;
+            write_message(&mut stream, &AdmissionRequest::Offer { id }).await?;
             match read_message(&mut stream).await? {
                 Some(proof) => self.answer_acceptance(&mut stream, peer, proof).await.map(|()| true),
                 None => Ok(false),
@@ -289,29 +251,33 @@ impl Endpoint {
     /// As the invited firm, shows the proof of the acceptance that waits for `inviter`. That may be of another
     /// invitation than the offered one, which has replaced it.
     pub(super) async fn answer_offer(&self, stream: &mut Stream, inviter: Peer) -> io::Result<()> {
-        let invitation = self.find_accepted_invitation(inviter);
-        write_message(stream, &invitation.as_ref().map(Invitation::get_proof)).await?;
-        let Some(invitation) = invitation else { return Ok(()) };
+        let record = self.find_waiting_acceptance(inviter.first_key).filter(|_| inviter.status == KeyStatus::Accepted);
+        write_message(stream, &record.as_ref().map(|record| record.invitation.get_proof())).await?;
+        let Some(record) = record else { return Ok(()) };
         let result = read_message(stream).await?;
-        self.take_result(&invitation, inviter, None, result).await.map_err(io::Error::other)
+        self.take_result(record, inviter, None, result).await.map_err(io::Error::other)
     }
 
     /// Opens the first trustline with an inviter that dials it, although the result of its offer never arrived. An
     /// inviter of an earlier release makes no further offer. On an existing trustline, a dial shows nothing.
     pub(super) async fn complete_waiting_acceptance(&self, inviter: Peer) -> io::Result<()> {
-        let Some(invitation) = self.find_accepted_invitation(inviter) else { return Ok(()) };
+        let record = self.find_waiting_acceptance(inviter.first_key).filter(|_| inviter.status == KeyStatus::Accepted);
+        let Some(record) = record else { return Ok(()) };
         let id = TrustlineId::from_keys(self.invitations.own_key, inviter.first_key);
         if self.engine.read_uncommitted(move |node| node.find_link(id).is_some()).await {
             return Ok(());
         }
-        self.take_result(&invitation, inviter, None, Ok(())).await.map_err(io::Error::other)
+        self.take_result(record, inviter, None, Ok(())).await.map_err(io::Error::other)
     }
 
-    fn find_accepted_invitation(&self, inviter: Peer) -> Option<Invitation> {
+    /// Returns the latest acceptance that waits for `inviter_key`, whose terms prevail.
+    fn find_waiting_acceptance(&self, inviter_key: PublicKey) -> Option<InvitationRecord> {
         let local_settings = self.invitations.local_settings.get();
-        let acceptance =
-            local_settings.acceptances.get(&inviter.first_key).filter(|_| inviter.status == KeyStatus::Accepted);
-        acceptance.map(|acceptance| acceptance.invitation.clone())
+        let records = local_settings.invitations.values().filter(|record| record.state == InvitationState::Waiting);
+        records
+            .filter(|record| record.invitation.inviter_key == inviter_key)
+            .max_by_key(|record| (record.is_pending(read_wall_clock()), record.created_at))
+            .cloned()
     }
 }
 

@@ -128,7 +128,7 @@ impl PeerTable {
     }
 
     /// Returns the `host:port` of each of this node's relays to which it is connected.
-    pub(crate) fn list_connected_relays(&self) -> Vec<String> {
+    pub fn list_connected_relays(&self) -> Vec<String> {
         let peers = self.lock_peers();
         let is_connected = |key| matches!(peers.states.get(key), Some(PeerState::Connected { .. }));
         let records = peers.list.get_records().iter().filter(|(key, _)| is_connected(*key));
@@ -138,7 +138,7 @@ impl PeerTable {
     }
 
     /// Returns a receiver of this node's announcement.
-    pub(crate) fn watch_own_announcement(&self) -> watch::Receiver<AddressAnnouncement> {
+    pub fn watch_own_announcement(&self) -> watch::Receiver<AddressAnnouncement> {
         self.own_announcement.subscribe()
     }
 

@@ -4,10 +4,8 @@
 use std::collections::BTreeSet;
 
 use super::Replica;
-use super::precedence::Restriction;
 use crate::{
-    Amount, Document, DocumentBody, DocumentKey, DocumentKind, Effects, HoldReason, Rejection, Setting, Side,
-    Submission,
+    Amount, DocumentBody, DocumentKey, DocumentKind, Effects, HoldReason, Rejection, Setting, Side, Submission,
 };
 
 impl Replica {
@@ -46,39 +44,38 @@ impl Replica {
                 document.body =
                     DocumentBody::Transfer { amount, invoices, announcement, value_date: document.get_date() };
             }
-            // An opening only adds restrictions, but it may have been built before the log had returned from the peer.
+            // An opening may have been built before the log had returned from the peer.
             DocumentBody::Amend(settings) if self.is_synced() && settings.contains(&Setting::Open) => {
-                self.complete_opening(&document.number, settings);
+                return self.complete_opening(&document.number, settings, effects);
             }
             _ => {}
         }
         Ok(())
     }
 
-    /// Adapts the `settings` of the opening with `number` to a side that the synced log has already. That side keeps its
-    /// set-off terms, and gets those of the invitation, but not the firm's default terms.
-    fn complete_opening(&self, number: &str, settings: &mut Vec<Setting>) {
-        let party = &self.get_latest_state().parties[self.side];
-        if !party.has_opened() {
-            return;
+    /// Adapts the `settings` of the opening with `number` to a side that the synced log has already. That side gets none
+    /// of the firm's default set-off terms, and nothing from an invitation, whose opening is the one with a consent.
+    fn complete_opening(
+        &self,
+        number: &str,
+        settings: &mut Vec<Setting>,
+        effects: &dyn Effects,
+    ) -> Result<(), Rejection> {
+        let key = DocumentKey { issuer: self.side, kind: DocumentKind::Open, number: number.into() };
+        if !self.get_latest_state().parties[self.side].has_opened()
+            || effects.find_document(self.connection.link, &key).is_some()
+        {
+            return Ok(());
         }
-        let get_terms =
-            |setting: &Setting| if let Setting::Consent { terms, .. } = setting { Some(*terms) } else { None };
-        let agreed = settings.iter().find_map(get_terms).unwrap_or_default();
-        // The opening repeats the delay of a pending change, which it would otherwise shorten.
-        let changes = self.outbox.list_restrictions(Restriction::Hold, 0).map(|(_, pending)| pending.get_document());
-        let max_delay_hours = (changes.filter(|change| change.number != number).flat_map(Document::get_settings))
-            .filter_map(|setting| if let Setting::DelayHours(hours) = setting { Some(hours) } else { None })
-            .fold(agreed.delay_hours, u16::max);
-        settings.retain_mut(|setting| match setting {
-            Setting::SetOffEnabled(_) => !agreed.is_enabled,
-            Setting::AfterDueDate(_) => agreed.after_due_date,
-            Setting::DelayHours(hours) => {
-                *hours = max_delay_hours.min(*hours).max(party.set_off.delay_hours);
-                max_delay_hours > 0
-            }
-            _ => true,
+        if settings.iter().any(|setting| matches!(setting, Setting::Consent { .. })) {
+            return Err(Rejection::Invalid(
+                "this firm has opened the trustline before, so its terms stay as they were".into(),
+            ));
+        }
+        settings.retain(|setting| {
+            !matches!(setting, Setting::SetOffEnabled(_) | Setting::AfterDueDate(_) | Setting::DelayHours(_))
         });
+        Ok(())
     }
 
     /// Returns the trustline's currency if it differs from that of the node.

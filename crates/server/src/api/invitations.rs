@@ -44,7 +44,7 @@ async fn create_invitation(
     Ok((StatusCode::CREATED, Json(service.create_invitation(request).await?)))
 }
 
-/// List this firm's invitations, newest first
+/// List this firm's invitations, and its waiting and refused acceptances, newest first
 #[utoipa::path(get, path = "/v1/invitations", tag = "invitations", params(PageQuery, InvitationFilter),
     responses((status = 200, body = Page<InvitationItem>)))]
 async fn list_invitations(
@@ -57,10 +57,10 @@ async fn list_invitations(
         let message = "the read-only token does not allow include_text";
         return Err(ApiError::new(StatusCode::FORBIDDEN, "read_only", message));
     }
-    Ok(Json(service.list_invitations(filter, page)?))
+    Ok(Json(service.list_invitations(filter, page).await?))
 }
 
-/// Revoke an unused invitation
+/// Revoke an unused invitation, or give up an acceptance
 #[utoipa::path(delete, path = "/v1/invitations/{id}", tag = "invitations", params(("id" = String, Path)),
     responses((status = 204), (status = 409, description = "It has been accepted", body = ErrorBody)))]
 async fn revoke_invitation(State(service): ServiceState, Path(id): Path<String>) -> Result<StatusCode, ApiError> {
@@ -82,10 +82,11 @@ async fn preview_invitation(
 
 /// Accept another firm's invitation
 ///
-/// A repeat finishes an interrupted request. After a finished one it is refused, and changes nothing.
+/// A repeat finishes an interrupted request. After a finished one it is refused, and changes nothing. An existing
+/// trustline keeps its terms, and a request that gives limits for one is a `conflict`.
 #[utoipa::path(post, path = "/v1/invitations/accept", tag = "invitations", request_body = AcceptRequest, responses(
     (status = 200, body = AcceptReceipt),
-    (status = 410, description = "It is used, expired, revoked or older than a change of the trustline", body = ErrorBody),
+    (status = 410, description = "It is used, expired or revoked", body = ErrorBody),
     (status = 422, description = "It is malformed, or neither firm can dial the other", body = ErrorBody)))]
 async fn accept_invitation(
     State(service): ServiceState,

@@ -67,7 +67,7 @@ async fn open_trustlines(
     State(service): ServiceState,
     Json(batch): Json<UnparsedBatch>,
 ) -> JsonResult<Batch<BatchResult<OpenReceipt>>> {
-    Ok(build_results(service.open_trustlines(parse_items(batch)?).await?))
+    Ok(build_results(service.open_trustlines(parse_items(batch)?).await))
 }
 
 /// Change this firm's limits

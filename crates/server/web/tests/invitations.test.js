@@ -71,10 +71,13 @@ test("says that the key has changed if the response to its replacement is lost",
   assert.equal(await mill.page.getByRole("dialog").count(), 0);
 });
 
-test("shows the daily approval limit that a second invitation keeps", async () => {
+test("accepts a second invitation without limits, and tells both firms that the terms stay", async () => {
   const { mill, bakery } = await startPair({ daily_approval_limit: "100" });
   const { invitation } = await mill.node.sendRequest("POST", "/v1/invitations", { granted_limit: "9000" });
   await bakery.pasteInvitation(invitation);
-  assert.equal(await bakery.page.getByLabel("Approve per day").inputValue(), "100.00");
-  await bakery.waitForText("dialog", "An existing trustline keeps its setting");
+  await bakery.waitForText("dialog", "keeps its terms");
+  assert.equal(await bakery.page.getByLabel("Approve per day").count(), 0);
+  await bakery.submitDialog({}, "Accept");
+  await mill.openSection("Trustlines");
+  await mill.getCard("Invitations").getByText("has kept its terms").waitFor();
 });

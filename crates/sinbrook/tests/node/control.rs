@@ -33,6 +33,7 @@ fn both_ends_record_the_terms_of_the_invitation_and_keep_them_when_reopened() {
     assert_eq!(view["peer"]["registration_number"], "HRB 1");
 
     mill.run_json(&["close", "Bakery"]);
+    mill.run_json(&["reopen", "Bakery"]);
     connect(&[]);
     let view = bakery.get_trustline(trustline).unwrap();
     assert_eq!((view.open, json!(view.set_off), view.peer.daily_approval_limit), (true, expected, Some(Amount(700))));

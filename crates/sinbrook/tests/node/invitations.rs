@@ -126,34 +126,13 @@ fn used_invitation_does_not_reopen_a_trustline_even_if_only_the_log_remembers_it
     bakery.run_json(&["close", "Mill"]);
     wait_until("the closure is saved", || !bakery.get_trustline(trustline).unwrap().open);
     bakery.stop(Signal::TERM);
-    crate::data_directory::edit_contacts(&bakery, |local_settings| local_settings.used_invitations.clear());
+    crate::data_directory::edit_contacts(&bakery, |local_settings| local_settings.invitations.clear());
     bakery.start();
     wait_until("the trustline is synced", || bakery.get_trustline(trustline).unwrap().synced);
 
     let result = bakery.client.post::<Value>("/v1/invitations/accept", &json!({"invitation": invitation}));
     assert_eq!(get_error(result), (410, "invitation_refused".into()));
     assert!(!bakery.get_trustline(trustline).unwrap().open);
-}
-
-#[test]
-fn closure_and_limit_change_hold_against_an_earlier_invitation() {
-    let [mut mill, bakery, cafe] = ["Mill", "Bakery", "Cafe"].map(TestNode::launch);
-    let trustline = open_trustline(&mill, &bakery);
-    for command in [&["close", "Bakery"][..], &["limit", "Bakery", "--granted-limit", "1"]] {
-        let earlier = create_invitation(&mill, &[]);
-        mill.run_json(command);
-        mill.stop(Signal::KILL);
-        mill.start();
-        assert!(bakery.run_failing(&["accept", &earlier, "--yes"]).contains("closed or changed after"));
-        assert_eq!(cafe.run_json(&["accept", &earlier, "--yes"])["state"], "accepted");
-
-        bakery.run_json(&["accept", &create_invitation(&mill, &[]), "--yes"]);
-        wait_for_agreement(&mill, &bakery, trustline);
-        assert_eq!(mill.get_trustline(trustline).unwrap().receivable_limit, Amount(50_000));
-    }
-    let earlier = create_invitation(&mill, &[]);
-    mill.open_side(&bakery, None);
-    assert!(bakery.run_failing(&["accept", &earlier, "--yes"]).contains("closed or changed after"));
 }
 
 #[test]

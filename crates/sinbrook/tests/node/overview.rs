@@ -136,9 +136,6 @@ fn default_terms_apply_to_every_new_trustline_and_the_preview_shows_the_result()
     assert_eq!(connect_firms(&mill, &bakery)["delay_hours"], 72);
     assert_eq!(connect_firms(&deli, &mill)["delay_hours"], 72);
     assert_eq!(mill.get_trustline(open_trustline(&mill, &farm)).unwrap().set_off.delay_hours, 72);
-
-    mill.run_json(&["set-off", "Deli", "--set-off", "off", "--delay-hours", "1"]);
-    assert_eq!(connect_firms(&deli, &mill), json!({"enabled": false, "after_due_date": false, "delay_hours": 1}));
 }
 
 #[test]

@@ -9,14 +9,11 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::ledger::{Document, DocumentBody, Profile, SET_OFF_CLAUSE_VERSION, SetOffTerms, Setting, Terms};
 use sinbrook_protocol::{Amount, Digest, PublicKey, Time, wire};
 
-use super::OmittedLimits;
 use crate::address::{AddressAnnouncement, validate_dial_address, validate_peer_address, validate_relays};
 
 /// The digit is the version of the first part, [`BaseFields`].
 const PREFIX: &str = "sinbrook1:";
 const CHECKSUM_BYTES: usize = 4;
-/// Starts a nonce whose next byte has the flags of [`OmittedLimits`]. Earlier releases refuse a further field.
-const OMISSION_TAG: [u8; 3] = *b"omi";
 
 /// An offer of a trustline. Whoever holds it can accept it, once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +28,7 @@ pub struct Invitation {
     pub expires_at: Time,
     /// The address of the invited firm, which the inviter dials until the invitation is accepted.
     pub peer_address: Option<String>,
-    /// Makes the proof unguessable. At least its last 12 bytes are random.
+    /// Makes the proof unguessable.
     pub nonce: [u8; 16],
     /// `None` in an invitation of format 1.
     #[serde(default)]
@@ -107,21 +104,6 @@ impl Invitation {
         self.extension.as_ref().map(|extension| extension.set_off).unwrap_or_default()
     }
 
-    /// Returns the limits that the inviter keeps on an existing trustline. An invitation of 0.3.0 marks none.
-    pub fn get_omitted_limits(&self) -> OmittedLimits {
-        let flags = self.nonce.strip_prefix(&OMISSION_TAG).map_or(0, |rest| rest[0]);
-        OmittedLimits { granted_limit: flags & 1 != 0, accepted_limit: flags & 2 != 0 }
-    }
-
-    /// Marks `omitted_limits` in the nonce of a new invitation.
-    pub fn mark_omitted_limits(&mut self, omitted_limits: OmittedLimits) {
-        let flags = u8::from(omitted_limits.granted_limit) | u8::from(omitted_limits.accepted_limit) << 1;
-        if flags != 0 {
-            self.nonce[..OMISSION_TAG.len()].copy_from_slice(&OMISSION_TAG);
-            self.nonce[OMISSION_TAG.len()] = flags;
-        }
-    }
-
     /// Returns every address of the inviter, the direct one first.
     pub fn list_addresses(&self) -> Vec<String> {
         let (address, relays) = (self.profile.address.clone(), self.get_relays().into());
@@ -146,21 +128,12 @@ impl Invitation {
     /// Returns the document with which either firm opens its side. Its number makes a repeat harmless.
     pub fn build_open_document(&self, profile: Profile, terms: Terms, own_set_off: SetOffTerms) -> Document {
         let mut settings = Setting::list_opening(profile, terms);
-        // A side that reopens keeps the restrictions that it had.
         settings.extend(self.get_set_off_terms().intersect_terms(own_set_off).list_restrictions());
         if let Some(Extension { set_off, .. }) = self.extension {
             settings.push(Setting::Consent { clause_version: SET_OFF_CLAUSE_VERSION, terms: set_off });
         }
         settings.retain(|setting| *setting != Setting::DailyApprovalLimit(None));
         Document { number: self.get_document_number(), body: DocumentBody::Amend(settings) }
-    }
-
-    /// Returns the limits and set-off terms that a side gets which opens with `terms`.
-    pub fn list_offered_settings(&self, terms: Terms, omitted_limits: OmittedLimits) -> Vec<Setting> {
-        let settings = terms.to_settings().into_iter().chain(self.get_set_off_terms().list_restrictions());
-        let is_kept =
-            |setting: &Setting| omitted_limits.has_setting(setting) || *setting == Setting::DailyApprovalLimit(None);
-        settings.filter(|setting| !is_kept(setting)).collect()
     }
 
     /// Checks the ranges of all fields.

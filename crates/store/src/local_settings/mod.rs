@@ -20,7 +20,7 @@ use sinbrook_reports::exports::SetOffExport;
 
 pub use self::invitation::{Extension, Invitation, get_invitation_id};
 pub use self::keys::{Block, PeerKeys};
-pub use self::records::{Acceptance, IssuedInvitation, OmittedLimits};
+pub use self::records::{InvitationRecord, InvitationState};
 use crate::clearing::{ClearingHours, Override};
 use crate::database::{Reader, Store, StoreError};
 
@@ -52,19 +52,10 @@ pub struct LocalSettings {
     pub export_times: BTreeMap<String, serde_json::Value>,
     /// The rest of that record.
     pub export_closings: BTreeMap<String, serde_json::Value>,
-    /// The invitations that this firm made, by id.
-    pub invitations: BTreeMap<String, IssuedInvitation>,
-    /// The invitations that this firm accepted, and whose inviter's answer has yet to arrive, by the inviter's key.
-    pub acceptances: BTreeMap<PublicKey, Acceptance>,
-    /// The expiry of each invitation with which this firm has opened a trustline as the invited firm, by id.
-    pub used_invitations: BTreeMap<String, Time>,
-    /// The expiry of each waiting acceptance whose inviter had revoked the invitation, by id.
-    pub refused_invitations: BTreeMap<String, Time>,
-    /// The `peer_address` and the expiry of each revoked invitation whose acceptance may wait there, by id.
-    pub revoked_offers: BTreeMap<String, (String, Time)>,
-    /// For a trustline that this firm closed or changed, the latest `created_at` of the invitations that are older than
-    /// that change. The peer cannot undo the change with any of them.
-    pub superseded_invitations: BTreeMap<TrustlineId, Time>,
+    /// The invitations that this firm has made or received, by id.
+    pub invitations: BTreeMap<String, InvitationRecord>,
+    /// The waiting acceptances of format 6 and earlier. The node moves them into `invitations` when it starts.
+    pub acceptances: BTreeMap<PublicKey, InvitationRecord>,
     /// The set-off terms with which this firm opens a new trustline.
     pub default_set_off: SetOffTerms,
     /// What `PUT /v1/clearing` has put in place of `clearing` in `config.toml`.
@@ -123,27 +114,8 @@ impl LocalSettings {
 
     /// Removes the invitations that nobody has used, and the acceptances that wait for their inviter.
     pub fn remove_unused_invitations(&mut self) {
-        self.invitations.retain(|_, issued| issued.accepted_by.is_some());
+        self.invitations.retain(|_, record| record.get_peer_key().is_some());
         self.acceptances.clear();
-    }
-
-    /// Keeps the invitations up to `created_at` from changing `trustline`.
-    pub fn supersede_invitations(&mut self, trustline: TrustlineId, created_at: Time) {
-        let time = self.superseded_invitations.entry(trustline).or_insert(created_at);
-        *time = created_at.max(*time);
-    }
-
-    /// Does the same if there is such an invitation.
-    pub fn supersede_existing_invitations(&mut self, trustline: TrustlineId, created_at: Time) {
-        if self.invitations.values().any(|issued| issued.created_at <= created_at) {
-            self.supersede_invitations(trustline, created_at);
-        }
-    }
-
-    /// Returns whether this firm has changed its trustline with `peer_key` since it made `issued`.
-    pub fn is_superseded(&self, issued: &IssuedInvitation, peer_key: PublicKey) -> bool {
-        let trustline = TrustlineId::from_keys(issued.invitation.inviter_key, peer_key);
-        self.superseded_invitations.get(&trustline).is_some_and(|&time| issued.created_at <= time)
     }
 
     /// Returns the trustline that has `account_code`.
@@ -162,41 +134,6 @@ impl LocalSettings {
         }
     }
 
-    /// Fails if an open invitation has `account_code`, or a waiting acceptance of a trustline other than `owner`.
-    pub fn check_promised_code(
-        &self,
-        account_code: &str,
-        own_key: PublicKey,
-        owner: TrustlineId,
-    ) -> Result<(), String> {
-        let is_match = |issued: &&IssuedInvitation| {
-            issued.is_open(read_wall_clock()) && is_same_code(&issued.account_code, account_code)
-        };
-        if let Some(IssuedInvitation { label, .. }) = self.invitations.values().find(is_match) {
-            let recipient = label.as_ref().map(|label| format!(" for {label:?}")).unwrap_or_default();
-            return Err(format!(
-                "account_code {account_code:?} belongs to an open invitation{recipient}; revoke that first, or use \
-                 another code"
-            ));
-        }
-        self.check_waiting_code(account_code, |inviter_key| TrustlineId::from_keys(own_key, inviter_key) == owner)
-    }
-
-    /// Fails if a waiting acceptance has `account_code`, unless `is_owner` holds for the key of its inviter.
-    pub fn check_waiting_code(&self, account_code: &str, is_owner: impl Fn(PublicKey) -> bool) -> Result<(), String> {
-        let is_match = |Acceptance { invitation, account_code: code, .. }: &&Acceptance| {
-            read_wall_clock() < invitation.expires_at
-                && is_same_code(code, account_code)
-                && !is_owner(invitation.inviter_key)
-        };
-        self.acceptances.values().find(is_match).map_or(Ok(()), |acceptance| {
-            let name = &acceptance.invitation.profile.name;
-            Err(format!(
-                "account_code {account_code:?} belongs to the accepted invitation of {name:?}; use another code"
-            ))
-        })
-    }
-
     /// Gives `account_code` to `trustline`, or removes its code.
     pub fn set_account_code(&mut self, trustline: TrustlineId, account_code: Option<String>) -> Result<(), String> {
         account_code.iter().try_for_each(|code| self.check_account_code(code, Some(trustline)))?;
@@ -206,10 +143,6 @@ impl LocalSettings {
         };
         Ok(())
     }
-}
-
-fn is_same_code(code: &Option<String>, other: &str) -> bool {
-    code.as_deref().is_some_and(|code| is_equal_ignoring_case(code, other))
 }
 
 /// Checks a short text that a user gave for `field`.

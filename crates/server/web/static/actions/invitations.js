@@ -21,8 +21,6 @@ import {
 /** @import { AcceptReceipt, Clearing, InvitationItem, InvitationPreview } from "#api" */
 /** @import { Field } from "../components/fields.js" */
 
-const APPROVAL_NOTE = "An existing trustline keeps its setting unless you enter another.";
-
 /** @param {string} text */
 export function createCopyButton(text) {
   const button = createTaskButton("Copy", async () => {
@@ -55,7 +53,7 @@ async function openInviteDialog() {
   const fields = [
     { name: "label", label: "Their name", hint: "Optional. Only you see it.", isOptional: true },
     ACCOUNT_CODE_FIELD,
-    ...listLimitFields({}, APPROVAL_NOTE),
+    ...listLimitFields({}),
     { name: "peer_address", hint: "Needed only if other firms cannot reach your node.", isOptional: true },
     ...listSetOffFields(default_set_off),
   ];
@@ -83,28 +81,22 @@ export function createInviteButton() {
  * @param {InvitationPreview} preview
  */
 function openTermsDialog(invitation, preview) {
-  const { peer_name, peer_key, currency, replaces_terms } = preview;
-  const replacement = replaces_terms
-    ? " You have a trustline with this firm, whose limits these replace. Its set-off restrictions stay. Where it offers zero, an empty field keeps your side's limit, and the other firm's side decides whether that limit ends."
-    : "";
-  const limitFields = listLimitFields(preview, APPROVAL_NOTE).map((field) =>
-    replaces_terms && !field.isOptional && Number(field.value) === 0
-      ? { ...field, value: "", isOptional: true }
-      : field,
-  );
+  const { peer_name, peer_key, currency, has_trustline } = preview;
+  const offer = has_trustline
+    ? "You have a trustline with this firm, which keeps its terms. Accepting only connects the two nodes again."
+    : `It offers these limits in ${currency}, which you may lower.`;
   const content = {
     title: `Invitation from ${peer_name}`,
-    note: `It offers these limits in ${currency}, which you may lower. Its first key is ${peer_key}, which identifies it even if it has replaced that key.${replacement}`,
-    details: createConsentFacts(preview.set_off, preview.set_off_clause),
-    fields: [...limitFields, ACCOUNT_CODE_FIELD],
+    note: `${offer} Its first key is ${peer_key}, which identifies it even if it has replaced that key.`,
+    details: has_trustline ? undefined : createConsentFacts(preview.set_off, preview.set_off_clause),
+    fields: [...(has_trustline ? [] : listLimitFields(preview)), ACCOUNT_CODE_FIELD],
     submitLabel: "Accept",
   };
   openFormDialog(content, async (values) => {
-    // An unchanged value may come from this firm's side, and would undo a later change of it.
-    for (const { name, value } of limitFields) if (values[name] === value) delete values[name];
     /** @type {AcceptReceipt} */
     const { state } = await sendJson("POST", "/v1/invitations/accept", { invitation, ...values });
-    if (state === "accepted") showToast("saved", `The trustline with ${peer_name} is open.`);
+    if (state === "accepted")
+      showToast("saved", `The trustline with ${peer_name} is ${has_trustline ? "unchanged" : "open"}.`);
     else showToast("queued", `The trustline opens when ${peer_name} connects.`);
   });
 }

@@ -13,17 +13,16 @@ import { getLabel } from "../labels.js";
 
 /**
  * @param {LimitChange} terms
- * @param {string} [approvalNote] Is added to the hint of the daily approval limit.
  * @returns {Field[]}
  */
-export function listLimitFields({ granted_limit, accepted_limit, daily_approval_limit }, approvalNote = "") {
+export function listLimitFields({ granted_limit, accepted_limit, daily_approval_limit }) {
   return [
     { name: "granted_limit", type: "amount", value: granted_limit },
     { name: "accepted_limit", type: "amount", value: accepted_limit },
     {
       name: "daily_approval_limit",
       type: "amount",
-      hint: `Their invoices beyond it wait for you. Empty means the amount that you may owe. ${approvalNote}`,
+      hint: "Their invoices beyond it wait for you. Empty means the amount that you may owe.",
       value: daily_approval_limit,
       isOptional: true,
     },

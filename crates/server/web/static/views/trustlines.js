@@ -82,15 +82,17 @@ const TRUSTLINE_COLUMNS = [
 
 /** @type {Column<InvitationItem>[]} */
 const INVITATION_COLUMNS = [
-  { title: "Name", render: ({ label }) => label },
+  { title: "Name", render: ({ label, peer_name }) => peer_name ?? label },
   { title: "Account code", render: ({ account_code }) => account_code },
   createAmountColumn(getLabel("granted_limit"), "granted_limit"),
   createAmountColumn(getLabel("accepted_limit"), "accepted_limit"),
   { title: "Expires", render: ({ expires_at }) => formatTime(expires_at) },
   { title: "State", render: ({ state }) => createBadge(state) },
-  createButtonColumn(({ id, state, invitation }) => [
+  { title: "Note", style: "prose", render: ({ message }) => message },
+  createButtonColumn(({ id, state, received, invitation }) => [
     invitation && createCopyButton(invitation),
-    state === "open" && createActionButton("Revoke", () => sendRequest("DELETE", `/v1/invitations/${id}`)),
+    (state === "open" || received) &&
+      createActionButton(received ? "Remove" : "Revoke", () => sendRequest("DELETE", `/v1/invitations/${id}`)),
   ]),
 ];
 

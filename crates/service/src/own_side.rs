@@ -2,18 +2,20 @@
 
 use std::time::Duration;
 
+use sinbrook_engine::event_loop::EngineHandle;
 use sinbrook_platform::random::generate_random_bytes;
-use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, Party, Profile, SetOffTerms, Setting};
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, Party, Profile, Setting};
 use sinbrook_protocol::node::SubmitError;
 use sinbrook_protocol::{LinkId, Node, Time};
-
-use crate::event_loop::EngineHandle;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const CHANGE_KINDS: [DocumentKind; 3] = [DocumentKind::Open, DocumentKind::Limit, DocumentKind::Close];
 
 /// Returns the document that makes the change `body` to this firm's side of `link`, or `None` if that is saved already.
 pub fn build_change(node: &Node, link: LinkId, body: DocumentBody) -> Option<(LinkId, Document)> {
+    if body == DocumentBody::Amend(Vec::new()) {
+        return None;
+    }
     let trustline = node.get_trustline(link);
     let party = &trustline.record.state.parties[trustline.side];
     // The number means nothing to users.
@@ -41,7 +43,7 @@ pub fn list_pending_changes(node: &Node, link: LinkId) -> impl Iterator<Item = &
 }
 
 /// Returns the pending documents of `link` that may undo `settings` unless a new entry follows them, in order.
-pub fn list_preceding_changes<'a>(
+fn list_preceding_changes<'a>(
     node: &'a Node,
     link: LinkId,
     settings: &[Setting],
@@ -52,12 +54,6 @@ pub fn list_preceding_changes<'a>(
         DocumentKind::CreditNote | DocumentKind::Payment => has_accepted_limit,
         kind => CHANGE_KINDS.contains(&kind),
     })
-}
-
-/// Returns this firm's set-off terms on `link` after its pending changes, or `None` if it has yet to open its side.
-pub fn find_own_set_off(node: &Node, link: LinkId) -> Option<SetOffTerms> {
-    let party = build_own_party(node, link);
-    party.has_opened().then_some(party.set_off)
 }
 
 /// Returns this firm's side of `link` after its pending changes.
