@@ -50,7 +50,7 @@ mod transfers;
 mod trustlines;
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use sinbrook_client::api::BackupStatus;
 use sinbrook_engine::event_loop::{EngineHandle, RecoveryEvent};
@@ -58,6 +58,7 @@ use sinbrook_engine::peer::Endpoint;
 use sinbrook_engine::settings_store::SettingsStore;
 use sinbrook_platform::descriptors::get_file_task_count;
 use sinbrook_protocol::{Identity, Node, Signer};
+use sinbrook_reconciliation::payments::WaitingCredits;
 use sinbrook_store::clearing::ClearingSchedule;
 use sinbrook_store::config::Config;
 use sinbrook_store::database::Reader;
@@ -110,6 +111,8 @@ pub struct Service {
     must_restart: watch::Sender<bool>,
     plan_lock: Arc<Mutex<()>>,
     blocking_tasks: Arc<Semaphore>,
+    /// Only a directory of an earlier release has them.
+    waiting_credits: OnceLock<Arc<WaitingCredits>>,
 }
 
 impl Service {
@@ -145,6 +148,7 @@ impl Service {
             backup_status: watch::Sender::new(None),
             must_restart: watch::Sender::new(false),
             plan_lock: Arc::default(),
+            waiting_credits: OnceLock::new(),
             blocking_tasks: Arc::new(Semaphore::new(MAX_BLOCKING_TASKS.min(get_file_task_count() / 2))),
         });
         service.follow_source();

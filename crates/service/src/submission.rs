@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sinbrook_client::api::Receipt;
-use sinbrook_protocol::ledger::{DocumentKind, Submission};
+use sinbrook_formats::calendar::read_wall_clock;
+use sinbrook_protocol::ledger::{Document, DocumentKind, Submission};
 use sinbrook_protocol::node::{DocumentState, SubmitError};
 use sinbrook_protocol::{LinkId, Node};
 use tokio::sync::{OwnedMutexGuard, oneshot};
@@ -31,14 +32,21 @@ impl Service {
         build: impl FnOnce(&Node) -> Vec<Result<(LinkId, D), ServiceError>> + Send + 'static,
     ) -> Vec<Result<Receipt, ServiceError>> {
         let (sender, submitted) = oneshot::channel::<Vec<_>>();
+        let waiting_credits = self.waiting_credits.get().cloned();
         let list_submissions = move |node: &Node| {
             let mut submissions = Vec::new();
             let mut add_submission = |(link, submission): (LinkId, D)| {
                 let submission = submission.into();
                 let (document, raises_limit) = (submission.document.clone(), submission.options.raises_limit);
-                submissions.push(Ok((link, submission)));
                 let was_pending = node.find_pending_match(link, &document).is_some();
-                SubmittedDocument { link, document, was_pending, raises_limit }
+                if let Some(credits) = waiting_credits.as_ref().filter(|_| !was_pending) {
+                    let mut questions =
+                        credits.list_questions(node.get_trustline(link).id, &document, read_wall_clock().get_date());
+                    questions.retain(|_| node.find_own_document(link, &document).is_none());
+                    submissions.extend(questions.into_iter().map(|question| Ok((link, question.into()))));
+                }
+                submissions.push(Ok((link, submission)));
+                (submissions.len() - 1, SubmittedDocument { link, document, was_pending, raises_limit })
             };
             sender.send(build(node).into_iter().map(|item| item.map(&mut add_submission)).collect()).ok();
             submissions
@@ -46,7 +54,7 @@ impl Service {
         let (results, timing) = self.engine.submit_with_timing::<_, SubmitError>(list_submissions).await;
         let submitted = submitted.await.unwrap_or_default();
         if results.iter().all(|result| *result == Ok(DocumentState::Saved))
-            && submitted.iter().flatten().all(|item| item.document.get_kind() != DocumentKind::Hold)
+            && submitted.iter().flatten().all(|(_, item)| item.document.get_kind() != DocumentKind::Hold)
         {
             // The usual answer needs no further turn of the engine.
             let receipt =
@@ -54,9 +62,9 @@ impl Service {
             return submitted.into_iter().map(|item| item.map(|_| receipt.clone())).collect();
         }
         let build_receipts = move |node: &Node| {
-            let mut results = results.into_iter();
-            let mut take_result = || results.next().expect("each document has a result");
-            submitted.into_iter().map(|item| item?.build_receipt(node, take_result())).collect()
+            let build_receipt =
+                |(index, item): (usize, SubmittedDocument)| item.build_receipt(node, results[index].clone());
+            submitted.into_iter().map(|item| item.and_then(build_receipt)).collect()
         };
         self.engine.read_uncommitted(build_receipts).await
     }
@@ -68,19 +76,19 @@ impl Service {
 
     /// Issues any number of `documents` in order, and returns the result of each. It submits them in chunks, between which
     /// other requests are served. No chunk waits for the answers to an earlier one, so a silent peer delays no other.
-    pub async fn submit_plan<D: Into<Submission> + Send + 'static>(
+    pub async fn submit_plan(
         self: &Arc<Self>,
         guard: PlanGuard,
-        documents: impl IntoIterator<Item = (LinkId, D)>,
+        documents: impl IntoIterator<Item = (LinkId, Document)>,
     ) -> Result<Vec<Result<DocumentState, ServiceError>>, ServiceError> {
         self.submit_chunks(Some(guard), documents).await
     }
 
     /// Does the same, and releases `guard` if there is one.
-    pub(super) async fn submit_chunks<D: Into<Submission> + Send + 'static>(
+    pub(super) async fn submit_chunks(
         self: &Arc<Self>,
         guard: Option<PlanGuard>,
-        documents: impl IntoIterator<Item = (LinkId, D)>,
+        documents: impl IntoIterator<Item = (LinkId, Document)>,
     ) -> Result<Vec<Result<DocumentState, ServiceError>>, ServiceError> {
         let (mut documents, mut tasks) = (documents.into_iter().peekable(), Vec::new());
         let (min_count, max_count) = CHUNK_DOCUMENT_COUNTS.into_inner();
@@ -91,6 +99,8 @@ impl Service {
             let last_link = chunk.last().map(|(link, _)| *link);
             chunk
                 .extend(std::iter::from_fn(|| documents.next_if(|(link, _)| Some(*link) == last_link)).take(min_count));
+            // The hold of an imported invoice is durable with it, which takes one turn.
+            chunk.extend(documents.next_if(|(_, document)| document.get_kind() == DocumentKind::Hold));
             let chunk = Vec::from_iter(chunk.into_iter().map(Ok));
             let (service, (sender, is_submitted)) = (self.clone(), oneshot::channel::<()>());
             let take_chunk = move |_: &Node| {

@@ -8,9 +8,9 @@ use std::time::Duration;
 use serde::Deserialize;
 use sinbrook_client::api::Receipt;
 use sinbrook_protocol::{Amount, TrustlineId};
-use sinbrook_reconciliation::payments::{ArchivedTransfer, PaymentRequest, Resolution, Transfer};
+use sinbrook_reconciliation::payments::{ArchivedTransfer, PaymentRequest, Resolution, Transfer, WaitingCredits};
 use sinbrook_reports::Search;
-use sinbrook_store::transfer_archive::{read_messages, read_unfinished_transfers};
+use sinbrook_store::transfer_archive::{has_file, read_messages, read_unassigned_transfers, read_unfinished_transfers};
 use utoipa::{IntoParams, ToSchema};
 
 use super::requests::{DocumentRequest, PaymentDecision};
@@ -121,7 +121,7 @@ impl Service {
             Ok::<_, ServiceError>((view.link, transfer))
         };
         let (link, transfer) = self.read_ledger(find_transfer).await?;
-        let document = match resolution {
+        let documents = match resolution {
             Resolution::Record => {
                 drop(guard);
                 let (trustline_id, number, transfer) = (transfer.trustline_id, transfer.number, Some(id));
@@ -143,11 +143,11 @@ impl Service {
             }
             Resolution::Returned => transfer.build_return(amount)?,
             _ if amount.is_some() => return Err(ServiceError::invalid("only record and returned take an amount")),
-            Resolution::Dismiss | Resolution::Duplicate => transfer.build_dismissal(),
+            Resolution::Dismiss | Resolution::Duplicate => vec![transfer.build_dismissal()],
         };
         let build_submission = move |_: &_| {
             drop(guard);
-            vec![Ok::<_, ServiceError>((link, document))]
+            documents.into_iter().map(|document| Ok::<_, ServiceError>((link, document))).collect()
         };
         let receipt = self.submit_documents(build_submission).await.remove(0)?;
         self.finish_transfers(vec![(false, transfer)]).await?;
@@ -184,6 +184,10 @@ impl Service {
     /// Turns the open transfers of `transfers.sqlite` into questions. Those whose trustline is lost, or may lack their
     /// document, follow in the background once it has caught up.
     pub(crate) async fn convert_transfers(self: &Arc<Self>) {
+        if !has_file(&self.data_directory) {
+            return;
+        }
+        self.convert_credits_and_returns().await.ok();
         let data_directory = self.data_directory.clone();
         let transfers =
             self.run_blocking(move || read_unfinished_transfers(&data_directory).map_err(ServiceError::internal));
@@ -206,6 +210,23 @@ impl Service {
                 }
             }
         });
+    }
+
+    /// Loads the credits that await their invoices, and excludes the invoices that record returns.
+    async fn convert_credits_and_returns(self: &Arc<Self>) -> Result<(), ServiceError> {
+        let data_directory = self.data_directory.clone();
+        let transfers = self.run_blocking(move || read_unassigned_transfers(&data_directory)).await?;
+        self.waiting_credits.set(WaitingCredits::new(transfers.map_err(ServiceError::internal)?).into()).ok();
+        let (guard, views) = (self.start_plan().await, self.read_accounts().await);
+        let list_exclusions = move |ledger: &_| {
+            let mut exclusions = Vec::new();
+            for view in &views {
+                let documents = view.read(ledger, |account| account.exclude_old_returns());
+                exclusions.extend(documents.map_err(ServiceError::internal)?.into_iter().map(|item| (view.link, item)));
+            }
+            Ok::<_, ServiceError>(exclusions)
+        };
+        self.submit_plan(guard, self.read_ledger(list_exclusions).await?).await.map(drop)
     }
 
     /// Converts what it can of `transfers`, and returns the others.

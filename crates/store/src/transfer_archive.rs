@@ -47,7 +47,8 @@ pub enum TransferStoreError {
 
 type Result<T> = std::result::Result<T, TransferStoreError>;
 
-fn has_file(data_directory: &Path) -> bool {
+/// Returns whether `data_directory` has an archive.
+pub fn has_file(data_directory: &Path) -> bool {
     data_directory.join(TRANSFERS_FILE_NAME).exists()
 }
 
@@ -65,8 +66,17 @@ fn open_archive(data_directory: &Path) -> Result<Option<Connection>> {
 
 /// Returns the transfers that were open, or whose document was not known to be saved.
 pub fn read_unfinished_transfers(data_directory: &Path) -> Result<Vec<ArchivedTransfer>> {
+    read_transfers(data_directory, "state < 2 ORDER BY value_date, id")
+}
+
+/// Returns the latest rows that belonged to no trustline yet. Release 0.4.0 let as many await their invoices.
+pub fn read_unassigned_transfers(data_directory: &Path) -> Result<Vec<ArchivedTransfer>> {
+    read_transfers(data_directory, "state = 4 AND trustline = zeroblob(16) ORDER BY value_date DESC LIMIT 10000")
+}
+
+fn read_transfers(data_directory: &Path, condition: &str) -> Result<Vec<ArchivedTransfer>> {
     let Some(connection) = open_archive(data_directory)? else { return Ok(Vec::new()) };
-    let mut statement = connection.prepare("SELECT record FROM transfers WHERE state < 2 ORDER BY value_date, id")?;
+    let mut statement = connection.prepare(&format!("SELECT record FROM transfers WHERE {condition}"))?;
     statement.query_and_then([], |row| Ok(serde_json::from_str(&row.get::<_, String>(0)?)?))?.collect()
 }
 

@@ -25,6 +25,8 @@ impl Allocator<'_> {
     /// 6. if it refers to nothing, the invoices that await approval, and up to version 3 also the held ones.
     pub fn apply_credit(&mut self, creditor: Side, amount: Amount, target: &CreditTarget) {
         let mut credit = self.build_credit(creditor, amount);
+        let is_reported = self.rules >= EntryRules::Version8 && self.items.find_account(creditor).is_some();
+        let reported = target.announcement.filter(|_| is_reported).map(|hold| self.find_shares(hold));
         match self.rules {
             _ if self.is_version_1 => {}
             EntryRules::Version3 => self.resolve_holds(&mut credit, target),
@@ -51,6 +53,15 @@ impl Allocator<'_> {
             }
         }
         self.add_credit(&credit);
+        for (old, share_amount) in reported.unwrap_or_default() {
+            let remainder = self.find_item(creditor, old.id).map_or(old.remainder, |invoice| invoice.remainder);
+            self.change_invoice_limits(creditor, Some(old.id), |limits| {
+                limits.debited += share_amount.min(old.remainder - remainder)
+            });
+        }
+        if self.rules >= EntryRules::Version8 {
+            self.end_old_reports(creditor);
+        }
     }
 
     /// Applies what follows from a payment that has paid its named `invoices`, and has `excess` left.
@@ -59,7 +70,10 @@ impl Allocator<'_> {
         self.mark_overpaid_invoices(creditor, &sequences, excess);
         let Some(account) = self.items.find_account(creditor) else { return };
         let has_own_debits = account.never_posts_days() && account.pending_counts[creditor.get_opposite()] > 0;
-        if has_own_debits && !self.author.is_scan_quota_used(self.booked_at.get_date()) {
+        if has_own_debits
+            && self.rules == EntryRules::Version7
+            && !self.author.is_scan_quota_used(self.booked_at.get_date())
+        {
             self.end_recorded_debits(creditor);
         }
         // A transfer that pays a late invoice in full shows that the skipped bank days had not paid it.

@@ -106,7 +106,7 @@ impl Allocator<'_> {
     }
 
     /// Returns the invoices that `hold` covers, with its share of each. There are none once it has ended.
-    fn find_shares(&self, hold: HoldId) -> Vec<(Item, Amount)> {
+    pub(super) fn find_shares(&self, hold: HoldId) -> Vec<(Item, Amount)> {
         let invoices = self
             .read_hold(hold)
             .into_iter()
@@ -135,6 +135,17 @@ impl Allocator<'_> {
             (invoice.id, amount)
         };
         shares.into_iter().map(release_share).collect()
+    }
+
+    /// Cuts `hold` down to the remainder of each of its invoices.
+    pub(super) fn trim_hold(&mut self, hold: HoldId) {
+        for (mut invoice, amount) in
+            self.find_shares(hold).into_iter().filter(|(item, amount)| *amount > item.remainder)
+        {
+            self.update_item(&mut invoice, |allocator, invoice| {
+                allocator.reduce_shares(invoice, amount - invoice.remainder, |other| other == hold);
+            });
+        }
     }
 
     /// Returns the oldest announcement to `creditor` that holds exactly `amount`, all of it on the `named` invoices if
@@ -173,12 +184,18 @@ impl Allocator<'_> {
     }
 
     /// Cuts the holds on `invoice` down to its remainder. From version 4 on each is cut by itself, because the ledger
-    /// cannot tell which of them the paid part belonged to. Once the account has a posted day, only that ends an announcement.
+    /// cannot tell which of them the paid part belonged to. An announcement stays, because its money may be
+    /// on its way. In version 7 that needed a posted day.
     pub(super) fn trim_shares(&mut self, invoice: &mut Item) {
         if self.rules == EntryRules::Version3 {
             self.trim_sides(invoice);
         }
-        let keeps_announcements = self.items.get_posted_day(invoice.creditor).is_some();
+        let keeps_announcements =
+            self.rules >= EntryRules::Version8 || self.items.get_posted_day(invoice.creditor).is_some();
+        if keeps_announcements && invoice.sum_shares(|hold| hold.reason == HoldReason::Payment) > invoice.remainder {
+            // Only an account deducts the excess from its other invoices.
+            self.items.get_account_mut(invoice.creditor);
+        }
         let is_trimmed = |share: &&Share| !keeps_announcements || share.hold.reason != HoldReason::Payment;
         while let Some(&Share { hold, amount }) =
             invoice.shares.iter().filter(is_trimmed).find(|share| share.amount > invoice.remainder)

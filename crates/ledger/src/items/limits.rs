@@ -77,7 +77,7 @@ pub struct ItemLimits {
     pub payable: Option<Amount>,
     /// What the debtor has accepted of it, if a statement has raised it above that.
     pub approved: Option<Amount>,
-    /// What the debtor's ended bank debits have paid of it.
+    /// What the debtor has reported as paid, in the bank debits and announcements that entries of the creditor have ended.
     pub debited: Amount,
     /// The sum of the pending credits that name it.
     pub pending: Amount,

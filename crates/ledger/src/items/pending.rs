@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::account::{MAX_POSTED_AGE_DAYS, MAX_TRANSFER_DAYS};
 use super::{Allocator, HoldId, ItemEvent, ItemId, Position, Queue, Row, SavedInvoice, take_amount};
-use crate::{Amount, CreditOrigin, Date, HoldReason, PendingCredit, Side, Source};
+use crate::{Amount, CreditOrigin, Date, EntryRules, HoldReason, PendingCredit, Side, Source};
 
 /// An open pending credit or question.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -162,7 +162,32 @@ impl Allocator<'_> {
         });
     }
 
-    /// Ends the debtor's own debits whose invoices are all closed, after a typed payment has recorded their money.
+    /// The creditor of a typed account need never post a day. Each of its credits then attests the days that are over
+    /// [`MAX_POSTED_AGE_DAYS`] old, which ends the debtor's debits, and its announcements beyond their invoices.
+    pub(super) fn end_old_reports(&mut self, creditor: Side) {
+        let (debtor, today) = (creditor.get_opposite(), self.booked_at.get_date());
+        let account = self.items.find_account(creditor).filter(|account| account.never_posts_days());
+        let Some(account) = account.filter(|_| !self.author.is_scan_quota_used(today)) else { return };
+        let is_attested = |day: Date| day.add_days(MAX_POSTED_AGE_DAYS) < today;
+        if account.pending_counts[debtor] > 0 {
+            self.scan_rows(Queue::Pending(creditor), |allocator, _, row| {
+                let record = row.into_pending_record().filter(|record| record.get_issuer() == debtor);
+                record
+                    .filter(|record| is_attested(record.credit.day))
+                    .inspect(|record| allocator.end_covered_record(record));
+            });
+        }
+        if self.items.excess_holds[creditor].0 > 0 {
+            self.scan_rows(Queue::Announcements(creditor), |allocator, Position { sequence, .. }, row| {
+                let hold = HoldId { sequence, issuer: debtor, reason: HoldReason::Payment };
+                if matches!(row, Row::Hold(row) if is_attested(row.date.add_days(MAX_TRANSFER_DAYS))) {
+                    allocator.trim_hold(hold);
+                }
+            });
+        }
+    }
+
+    /// In version 7: ends the debtor's own debits whose invoices are all closed, after a typed payment has recorded their money.
     pub(super) fn end_recorded_debits(&mut self, creditor: Side) {
         self.scan_rows(Queue::Pending(creditor), |allocator, _, row| {
             let Some(record) = row.into_pending_record() else { return };
@@ -196,9 +221,9 @@ impl Allocator<'_> {
     fn review_record(&mut self, mut record: PendingRecord) {
         let (PendingCredit { day, origin, .. }, today) = (&record.credit, self.booked_at.get_date());
         let account = self.items.get_account_mut(record.creditor);
-        // The creditor of a typed account need never post a day.
-        let expiry_date = (*origin == CreditOrigin::OwnDebit && account.never_posts_days())
-            .then(|| day.add_days(MAX_POSTED_AGE_DAYS + 1));
+        let expiry_date =
+            (*origin == CreditOrigin::OwnDebit && account.never_posts_days() && self.rules == EntryRules::Version7)
+                .then(|| day.add_days(MAX_POSTED_AGE_DAYS + 1));
         if Some(*day) > account.posted_through && expiry_date.is_none_or(|date| today < date) {
             return expiry_date.into_iter().for_each(|date| account.schedule_review(date));
         }
@@ -208,12 +233,16 @@ impl Allocator<'_> {
             self.store_record(&record, true);
             return self.history.record_event(ItemEvent::PendingAdded(&record));
         }
+        self.end_covered_record(&record);
+    }
+
+    fn end_covered_record(&mut self, record: &PendingRecord) {
         // The creditor controls the posted day, so the debtor's report keeps bounding the invoices that it names.
-        for &(position, part) in record.names.iter().filter(|_| *origin == CreditOrigin::OwnDebit) {
+        for &(position, part) in record.names.iter().filter(|_| record.credit.origin == CreditOrigin::OwnDebit) {
             let id = self.find_named_invoice(record.creditor, position);
             self.change_invoice_limits(record.creditor, id, |limits| limits.debited += part);
         }
-        self.end_record(&record);
+        self.end_record(record);
     }
 
     fn insert_record(&mut self, record: &PendingRecord, ids: &[Option<ItemId>]) {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::account::MAX_TRANSFER_DAYS;
 use super::{Allocator, HoldId, Item, ItemEvent, Position, Queue, Row};
-use crate::{Amount, Date, Exclusion, HoldReason, Side, Source};
+use crate::{Amount, Date, EntryRules, Exclusion, HoldReason, Side, Source};
 
 impl Allocator<'_> {
     /// Changes the source of the account of `creditor`. Its invoices must then be evaluated.
@@ -114,5 +114,9 @@ impl Allocator<'_> {
         self.reduce_shares(invoice, amount, is_covered);
         let rest = (decrease - amount).clamp(Amount::ZERO, invoice.sum_shares(is_announcement));
         invoice.change_limits(|limits| limits.unmatched_decrease = rest);
+        if self.rules >= EntryRules::Version8 {
+            // One decrease must not count for both this report and a bank debit.
+            invoice.change_limits(|limits| limits.debited += amount);
+        }
     }
 }

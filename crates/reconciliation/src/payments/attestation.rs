@@ -24,6 +24,8 @@ use crate::import::AccountDraft;
 pub(crate) const CAP_PREFIX: &str = "cap ";
 /// Starts the numbers of the holds that releases up to 0.4.0 derived from a reduced row of an import.
 const IMPORT_HOLD_PREFIX: &str = "import ";
+/// The pending credits that a posted day ends without a question.
+const CHECKED_ORIGINS: [CreditOrigin; 3] = [CreditOrigin::BankCredit, CreditOrigin::Receipt, CreditOrigin::CreditNote];
 const CREDIT_KINDS: [DocumentKind; 2] = [DocumentKind::Payment, DocumentKind::CreditNote];
 pub(super) const UNENTERED_CAUSE: &str = "its day is attested, but the entered payments do not cover it";
 const REDUCED_CAUSE: &str = "a file showed this much as paid or credited, and it is not booked";
@@ -45,10 +47,25 @@ impl Account<'_> {
         if source == Source::Books {
             return Vec::new();
         }
-        let (ending_credits, mut lasting_credits) = self.split_pending_credits(source, day);
+        // With the source `bank`, the statement's rows replace the pending bank credits.
+        let is_ending = |credit: &PendingCredit| credit.day <= day && CHECKED_ORIGINS.contains(&credit.origin);
+        let ending_credits = self.select_pending_credits(|credit| {
+            is_ending(credit) && (source, credit.origin) != (Source::Bank, CreditOrigin::BankCredit)
+        });
         let mut questions = self.ask_about_credits(ending_credits);
-        lasting_credits.0.extend(questions.iter().map(|question| EnteredCredit::new(None, question)));
-        for (shown_amount, credit) in [self.list_unbooked_rows(day), self.list_unbooked_import_holds(day)].concat() {
+        let reductions = [self.list_unbooked_rows(day), self.list_unbooked_import_holds(day)].concat();
+        let mut lasting_credits = EnteredCredits::default();
+        if !reductions.is_empty() {
+            let is_debit = |origin| matches!(origin, CreditOrigin::OwnDebit | CreditOrigin::UnclearDebit);
+            let credits = self.select_pending_credits(|credit| !is_ending(credit) && !is_debit(credit.origin));
+            let documents = credits
+                .into_iter()
+                .map(|(number, credit)| Document { number, body: DocumentBody::PendingCredit(credit) });
+            lasting_credits
+                .0
+                .extend(documents.chain(questions.clone()).map(|document| EnteredCredit::new(None, &document)));
+        }
+        for (shown_amount, credit) in reductions {
             // A pending credit keeps that money out of set-offs by itself.
             if !lasting_credits.take_amount(credit.amount, |other| other.may_pay(day, &credit.invoices)) {
                 let number = format!("reduction {} {shown_amount}", hash_text(&credit.invoices.join(" ")));
@@ -63,39 +80,34 @@ impl Account<'_> {
         questions
     }
 
-    /// Returns the pending credits that `day` ends although `source` need not book them, and those that outlast it.
-    fn split_pending_credits(
+    /// Returns the open and the planned pending credits that `is_selected` accepts, by number.
+    fn select_pending_credits(
         &mut self,
-        source: Source,
-        day: Date,
-    ) -> (BTreeMap<String, PendingCredit>, EnteredCredits) {
-        let planned = self.iter_unsaved().filter_map(|document| match &document.body {
-            DocumentBody::PendingCredit(credit) if !self.has_unsaved(DocumentKind::Dismissal, &document.number) => {
-                Some((document.number.clone(), credit.clone()))
+        is_selected: impl Fn(&PendingCredit) -> bool,
+    ) -> BTreeMap<String, PendingCredit> {
+        let is_decided = |number| {
+            [DocumentKind::Dismissal, DocumentKind::Payment].iter().any(|kind| self.has_unsaved(*kind, number))
+        };
+        let mut credits = BTreeMap::new();
+        for Document { number, body } in self.iter_unsaved() {
+            if let DocumentBody::PendingCredit(credit) = body
+                && is_selected(credit)
+                && !is_decided(number)
+            {
+                credits.insert(number.clone(), credit.clone());
             }
-            _ => None,
+        }
+        self.visit_open_credits(|number, credit, _| {
+            credits.extend(is_selected(credit).then(|| (number.into(), credit.clone())))
         });
-        let (mut credits, mut lasting_credits) = (BTreeMap::from_iter(planned), EnteredCredits::default());
-        credits.retain(|number, _| !self.has_unsaved(DocumentKind::Payment, number));
-        self.visit_open_credits(|number, credit, _| drop(credits.insert(number.into(), credit.clone())));
-        credits.retain(|number, credit| match credit.origin {
-            CreditOrigin::OwnDebit | CreditOrigin::UnclearDebit => false,
-            CreditOrigin::BankCredit if credit.day <= day => source == Source::Typed,
-            CreditOrigin::Receipt | CreditOrigin::CreditNote if credit.day <= day => true,
-            _ => {
-                let document = Document { number: number.clone(), body: DocumentBody::PendingCredit(credit.clone()) };
-                lasting_credits.0.push(EnteredCredit::new(None, &document));
-                false
-            }
-        });
-        (credits, lasting_credits)
+        credits
     }
 
     /// Returns a question for each of `credits`, by number, that the entries do not cover.
     fn ask_about_credits(&mut self, credits: BTreeMap<String, PendingCredit>) -> Vec<Document> {
         let (id, mut questions) = (self.view.id, Vec::new());
         // The same money may be both a bank row and a receipt.
-        for origin in [CreditOrigin::BankCredit, CreditOrigin::Receipt, CreditOrigin::CreditNote] {
+        for origin in CHECKED_ORIGINS {
             let credits = credits.iter().filter(|(_, credit)| credit.origin == origin);
             let Some(first_day) = credits.clone().map(|(_, credit)| credit.day).min() else { continue };
             let is_credit_note = origin == CreditOrigin::CreditNote;

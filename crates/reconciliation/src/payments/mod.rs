@@ -16,7 +16,7 @@ mod transfers;
 mod typed;
 
 pub use account::{Account, AccountLog, AccountView, FirmView, LogReader, build_posted_through};
-pub use archive::ArchivedTransfer;
+pub use archive::{ArchivedTransfer, WaitingCredits};
 pub(crate) use attestation::CAP_PREFIX;
 pub use statement::{
     BankEffect, BankReport, MatchedTransaction, PlannedDocument, StatementOptions, StatementPlan, plan_statements,

@@ -3,6 +3,7 @@
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use sinbrook_formats::calendar::{to_civil_date, to_protocol_date};
+use sinbrook_formats::numbers::hash_text;
 use sinbrook_protocol::ledger::{
     CreditOrigin, Document, DocumentBody, DocumentKind, Exclusion, PendingCredit, Position, ReleaseTarget, Source,
 };
@@ -84,6 +85,13 @@ pub(super) fn format_text(cause: &str, reference: Option<&String>) -> String {
     text[..text.floor_char_boundary(MAX_TEXT_BYTES)].into()
 }
 
+/// Returns the exclusion of the `invoice` that records a return, unless that has one itself.
+pub(super) fn exclude_return(invoice: &Document) -> Option<Document> {
+    let body = DocumentBody::Exclude { invoice: invoice.number.clone(), exclusion: Some(Exclusion::Other) };
+    let number = format!("exclude {}", hash_text(&invoice.number));
+    matches!(invoice.body, DocumentBody::Invoice { .. }).then_some(Document { number, body })
+}
+
 impl Transfer {
     fn new(view: &AccountView, source: Source, number: &str, credit: &PendingCredit, is_question: bool) -> Self {
         let (text, origin) = (credit.text.as_deref().unwrap_or_default(), credit.origin);
@@ -151,11 +159,11 @@ impl Transfer {
         Document { number: self.number.clone(), body: DocumentBody::Dismissal }
     }
 
-    /// Returns the invoice that restores the debt of this debit, or `amount` of it.
+    /// Returns the invoice that restores the debt of this debit, or `amount` of it, and for an older peer its exclusion.
     ///
     /// It is excluded from set-offs until the owner releases it. No file has its number, so a later cancellation, dispute
     /// or exclusion of the original invoice would not apply to it.
-    pub fn build_return(&self, amount: Option<Amount>) -> Result<Document, PaymentError> {
+    pub fn build_return(&self, amount: Option<Amount>) -> Result<Vec<Document>, PaymentError> {
         self.check_resolution(Resolution::Returned)?;
         let (amount, issue_date) = (self.choose_amount(amount)?, to_protocol_date(self.value_date));
         let (due_date, exclusion) = (None, Some(Exclusion::Other));
@@ -165,7 +173,9 @@ impl Transfer {
                 DocumentBody::ImportedInvoice { amount, issue_date, due_date, is_listed: false, open: None, exclusion }
             }
         };
-        Ok(Document { number: self.number.clone(), body })
+        let invoice = Document { number: self.number.clone(), body };
+        let exclusion = exclude_return(&invoice);
+        Ok([invoice].into_iter().chain(exclusion).collect())
     }
 
     pub(super) fn check_resolution(&self, resolution: Resolution) -> Result<(), PaymentError> {

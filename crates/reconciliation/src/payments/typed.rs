@@ -9,8 +9,8 @@ use sinbrook_formats::calendar::to_protocol_date;
 use sinbrook_formats::import::bank::list_clear_number_keys;
 use sinbrook_formats::numbers::get_number_key;
 use sinbrook_protocol::ledger::{
-    Cause, CreditOrigin, Document, DocumentBody, DocumentKey, DocumentKind, HoldReason, PendingCredit, ReleaseTarget,
-    Source,
+    Cause, CreditOrigin, Document, DocumentBody, DocumentKey, DocumentKind, HoldReason, Item, PendingCredit,
+    ReleaseTarget, Source,
 };
 use sinbrook_protocol::{Amount, TrustlineId};
 use sinbrook_reports::ReportError;
@@ -205,11 +205,16 @@ impl Account<'_> {
         Ok(Document { number: pending_number, body: DocumentBody::PendingCredit(credit) })
     }
 
-    /// Returns the documents that approve the peer's invoice `number`, and what a statement has added to it.
+    /// Returns the documents that approve the peer's invoice `number`, what a statement has added to it, and what this firm's
+    /// own reports of payments keep out of set-offs.
     pub fn plan_approval(&mut self, number: &str) -> TypedPlan {
         let approval = Document { number: number.into(), body: DocumentBody::Release(ReleaseTarget::Invoice) };
         let item = self.state.find_invoice(self.view.side.get_opposite(), number, self.log);
-        let Some(item) = item.filter(|item| item.list_causes().any(|(cause, _)| cause == Cause::Increase)) else {
+        let needs_approval = |item: &Item| {
+            item.list_causes().any(|(cause, _)| cause == Cause::Increase)
+                || item.ceiling - item.get_limits().debited < item.remainder
+        };
+        let Some(item) = item.filter(needs_approval) else {
             return approval.into();
         };
         let body = DocumentBody::ApproveIncrease { invoice: number.into(), amount: item.remainder };
@@ -330,6 +335,13 @@ impl Account<'_> {
             request.invoices = announcement.get_named_invoices().to_vec();
         }
         let held_amount = self.state.get_hold_amount(peer, number, self.log);
+        let items = announcement
+            .get_named_invoices()
+            .iter()
+            .map(|number| self.state.find_invoice(self.view.side, number, self.log));
+        let open_amount =
+            items.map(|item| item.map(|item| item.remainder).unwrap_or_default()).reduce(|sum, amount| sum + amount);
+        let unpaid_amount = open_amount.map_or(held_amount, |amount| amount.min(held_amount));
         let question = match request.amount {
             // The ledger refuses the payment of an ended announcement, and says why.
             _ if request.decision.is_some() || held_amount == Amount::ZERO => None,
@@ -337,7 +349,7 @@ impl Account<'_> {
                 Some(format!("amount {amount} is over twice the announced {total}"))
             }
             // The owner has taken the earlier instalments into account.
-            Some(amount) if amount <= held_amount && held_amount < total => None,
+            Some(amount) if amount <= unpaid_amount && unpaid_amount < total => None,
             _ => match self.find_later_payment(&announcement, sequence) {
                 Some(payment) => {
                     return Err(PaymentError::PossibleDuplicate(

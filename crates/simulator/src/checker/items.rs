@@ -25,6 +25,7 @@ struct Share {
     reason: HoldReason,
     key: ItemKey,
     amount: i128,
+    date: Date,
 }
 
 /// The items of one side.
@@ -39,6 +40,10 @@ pub(super) struct OpenItems {
     is_version_4: bool,
     /// A credit pays the other account's credit only up to version 6.
     is_version_7: bool,
+    /// No credit cuts a recent announcement from version 8 on.
+    is_version_8: bool,
+    /// An announcement has exceeded its invoice, so the debtor's holds beyond an invoice count against the others.
+    deducts_excess_holds: bool,
 }
 
 impl Share {
@@ -64,12 +69,22 @@ impl OpenItems {
 
     /// Returns what a set-off may pay.
     pub fn sum_mature_amounts(&self) -> i128 {
-        self.open.keys().map(|&key| self.get_mature_amount(key)).sum()
+        let sum_items =
+            |get_amount: &dyn Fn(ItemKey) -> i128| self.open.keys().map(|&key| get_amount(key)).sum::<i128>();
+        let mature_amount = sum_items(&|key| self.get_mature_amount(key));
+        if !self.deducts_excess_holds {
+            return mature_amount;
+        }
+        let get_excess = |key| {
+            (self.sum_shares(key, |share| share.is_of_side(HoldReason::Payment)) - self.open[&key].remainder).max(0)
+        };
+        (sum_items(&|key| self.get_free_amount(key)) - sum_items(&get_excess)).clamp(0, mature_amount)
     }
 
     pub fn start_entry(&mut self, now: Time, rules: EntryRules) {
         (self.now, self.is_version_4, self.is_version_7) =
             (now, rules != EntryRules::Version3, rules >= EntryRules::Version7);
+        self.is_version_8 = rules >= EntryRules::Version8;
     }
 
     /// Decides again which invoices are immature.
@@ -110,7 +125,13 @@ impl OpenItems {
                 _ => share.is_of_side(reason) && share.reason != HoldReason::Unreconciled,
             };
             let unheld_amount = item.remainder - self.sum_shares(key, is_exclusive);
-            let share = Share { number: number.into(), reason, key, amount: unheld_amount.min(amount) };
+            let share = Share {
+                number: number.into(),
+                reason,
+                key,
+                amount: unheld_amount.min(amount),
+                date: self.now.get_date(),
+            };
             if share.amount > 0 && !(item.is_unapproved && reason == HoldReason::Payment) {
                 amount -= share.amount;
                 self.shares.push(share);
@@ -194,7 +215,19 @@ impl OpenItems {
                 self.pay_item(key, i128::MAX, &mut rest);
             }
         }
+        self.cut_old_announcements();
         rest
+    }
+
+    /// Cuts each announcement that is 20 days old down to its invoice.
+    fn cut_old_announcements(&mut self) {
+        let mut keys = Vec::new();
+        for share in self.shares.iter_mut().filter(|share| share.date.add_days(20) <= self.now.get_date()) {
+            let remainder = self.open[&share.key].remainder;
+            keys.extend((share.amount > remainder).then_some(share.key));
+            share.amount = share.amount.min(remainder);
+        }
+        keys.into_iter().for_each(|key| self.reduce_item(key, 0));
     }
 
     /// Applies a final set-off, which takes the credits first. Returns the part of `rest` that pays nothing.
@@ -291,10 +324,13 @@ impl OpenItems {
             self.reduce_shares(key, if self.is_version_4 { 0 } else { excess }, |share| share.reason == reason);
         }
         self.shares.retain_mut(|share| {
-            share.amount = if share.key == key { share.amount.min(item.remainder) } else { share.amount };
+            let is_cut = share.key == key && !(self.is_version_8 && share.reason == HoldReason::Payment);
+            share.amount = if is_cut { share.amount.min(item.remainder) } else { share.amount };
             share.amount > 0
         });
-        self.open.extend((item.remainder > 0).then_some((key, item)));
+        let announced_amount = self.sum_shares(key, |share| share.reason == HoldReason::Payment);
+        self.deducts_excess_holds |= self.is_version_8 && amount > 0 && announced_amount > item.remainder;
+        self.open.extend((item.remainder + announced_amount > 0).then_some((key, item)));
     }
 }
 

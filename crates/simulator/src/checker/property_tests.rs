@@ -104,6 +104,11 @@ fn build_opening() -> Operation {
     Operation::Document(Document { number: "open".into(), body: DocumentBody::build_opening(profile, terms) })
 }
 
+/// Returns whether `hold` may outlast the remainders of its invoices.
+fn is_kept(hold: HoldId, rules: EntryRules) -> bool {
+    hold.reason == HoldReason::Payment && rules >= EntryRules::Version8
+}
+
 /// Asserts that the remainders add up to the balance, and that every held cent belongs to a listed open invoice.
 fn assert_rows_explain_state(state: &TrustlineState, rows: &BTreeMap<(Queue, Position), Row>, rules: EntryRules) {
     let (mut remainders, mut held_amounts) = (Sides::<Amount>::default(), Sides::<Amount>::default());
@@ -112,8 +117,9 @@ fn assert_rows_explain_state(state: &TrustlineState, rows: &BTreeMap<(Queue, Pos
         if let Row::Hold(HoldRow { invoices, .. }) = row {
             listed_shares.extend(invoices.iter().map(|id| (position.sequence, id.sequence)));
         } else if let Row::Item(item) = row {
-            assert!(item.remainder > Amount::ZERO && item.shares.iter().all(|share| share.amount > Amount::ZERO));
-            assert!(item.shares.iter().all(|share| share.amount <= item.remainder));
+            assert!(item.remainder > Amount::ZERO || !item.shares.is_empty());
+            assert!(item.shares.iter().all(|share| share.amount > Amount::ZERO));
+            assert!(item.shares.iter().all(|share| share.amount <= item.remainder || is_kept(share.hold, rules)));
             let is_disjoint =
                 Side::ALL.iter().all(|&side| item.sum_shares(|hold| hold.issuer == side) <= item.remainder);
             assert!(is_disjoint || rules != EntryRules::Version3);
@@ -162,7 +168,14 @@ fn assert_other_holds_stay(
             let remainder = item.map_or(Amount::ZERO, |item| item.remainder);
             let expected = if can_pay_held_part { share.amount.min(remainder) } else { share.amount };
             let amount = item.map_or(Amount::ZERO, |item| item.sum_shares(|hold| hold == share.hold));
-            assert_eq!(amount, expected, "{entry:?}");
+            let is_recent = earlier_rows.iter().any(|((_, position), row)| {
+                matches!(row, Row::Hold(hold) if position.sequence == share.hold.sequence && entry.booked_at.get_date() < hold.date.add_days(20))
+            });
+            match (is_kept(share.hold, entry.rules), is_recent) {
+                (false, _) => assert_eq!(amount, expected, "{entry:?}"),
+                (true, true) => assert_eq!(amount, share.amount, "{entry:?}"),
+                (true, false) => assert!([share.amount, share.amount.min(remainder)].contains(&amount), "{entry:?}"),
+            }
         }
     }
 }

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{Side, WaitReason};
+use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason, Operation, Side, WaitReason};
 use sinbrook_protocol::node::PeerClearing;
 use sinbrook_protocol::wire::{Frame, LedgerMessage, Message};
-use sinbrook_simulator::simulator::{Direction, FaultKind, Options, Simulation, build_invoice};
+use sinbrook_simulator::simulator::{CrashKind, Direction, FaultKind, Options, Simulation, build_invoice};
 
 use crate::statements::build_statement;
 use crate::support::{DEBT, MINUTE, QUEUED, SAVED, SimulationExt, add_loop};
@@ -73,4 +73,33 @@ fn statement_waits_for_the_upgrade_of_the_peer_and_blocks_no_plain_invoice() {
         upgrade_peer(&mut simulation);
         assert_eq!(simulation.get_debt(1, 0), Amount(101));
     }
+}
+
+/// Such a peer takes an imported invoice only as a plain one, which its hold keeps out of the set-offs after the upgrade.
+#[test]
+fn kill_does_not_separate_an_invoice_from_its_hold() {
+    let mut follower_count = 0;
+    for seed in 0..4 {
+        let mut simulation = build_old_loop(seed);
+        simulation.switch_clearing(false);
+        let is_hold = |_, message: &Message| matches!(message, Message::Ledger(LedgerMessage::Propose { operation: Operation::Document(document), .. }) if document.number == "hold");
+        simulation.withhold_messages(1, is_hold);
+        let body = DocumentBody::Hold {
+            amount: Amount(7),
+            reason: HoldReason::Unreconciled,
+            invoices: vec!["imported".into()],
+        };
+        for document in [build_invoice("imported", Amount(7)), Document { number: "hold".into(), body }] {
+            simulation.submit(simulation.get_time(), 1, 0, document);
+        }
+        simulation.run_for(Duration::from_millis(200));
+        simulation.start_fault(FaultKind::Crash(1, CrashKind::Kill), MINUTE);
+        simulation.run_for(Duration::from_secs(1));
+        let view = simulation.get_view(0, 1);
+        let is_queued = simulation.get_disk(1).get_outbox().any(|(_, document)| document.number == "hold");
+        assert_eq!(simulation.get_debt(0, 1), Amount(7) - DEBT);
+        assert!(is_queued || view.record.state.get_held_amount(view.side) == Amount(7), "seed {seed} loses the hold");
+        follower_count += usize::from(view.side == Side::Sequencer);
+    }
+    assert!(follower_count > 0, "no seed makes the creditor the follower");
 }

@@ -52,9 +52,10 @@ pub struct AccountView {
     pub provisional: Cents,
     /// What open lifts are known to have reserved of it.
     pub reserved: Cents,
-    /// The trustline has an open reservation, and one that is unlocked.
+    /// The trustline has an open reservation.
     pub has_reservation: bool,
-    pub has_unlocked_reservation: bool,
+    /// The sum of the trustline's unlocked reservations.
+    pub unlocked: Cents,
     /// The saved invoices, by the index of their event.
     pub invoices: BTreeMap<usize, InvoiceView>,
     /// What is open of the invoices that have no event's number, such as those that record a bank debit.

@@ -35,8 +35,6 @@ pub struct Settings {
     pub limit: Option<Cents>,
     /// An owner with the source `typed` types its invoices, and attests no day.
     pub never_posts_days: bool,
-    /// The oracles count a debtor's reports also beyond the known limit of an account without a posted day.
-    pub is_strict: bool,
     pub has_final_lifts: bool,
     pub has_no_windows: bool,
 }
@@ -329,9 +327,6 @@ impl<'a> History<'a> {
 
     /// Reads each connected trustline, and compares it with the oracles.
     pub fn check_links(&mut self) -> Result<(), String> {
-        for (oracle, account) in self.oracles.iter_mut().zip(&self.accounts).filter(|_| !self.settings.is_strict) {
-            oracle.forget_debtor_reports(account, self.today - 20);
-        }
         for link in 0..3 {
             if self.is_connected(link)
                 && self.settings.payment_days[link].or(self.settings.payment_days[link + 3]).is_some()
@@ -357,10 +352,11 @@ impl<'a> History<'a> {
                         )
                     });
                 }
+                let old_unlocked = self.views[link].unlocked;
                 (self.views[link], self.views[link + 3]) = (view, opposite_view);
                 self.check_balance(link)?;
                 for index in [link, link + 3] {
-                    self.check_account(index)
+                    self.check_account(index, old_unlocked)
                         .map_err(|error| format!("{error}, on account {index}: {:?}", self.views[index]))?;
                 }
             }
@@ -389,7 +385,7 @@ impl<'a> History<'a> {
         Ok(())
     }
 
-    fn check_account(&mut self, index: usize) -> Result<(), String> {
+    fn check_account(&mut self, index: usize, old_unlocked: Cents) -> Result<(), String> {
         let (view, opposite) = (&self.views[index], (index + 3) % 6);
         let mut bounds = self.oracles[index].compute_bounds(&self.accounts[index]);
         bounds.opposite_claims = self.views[opposite].provisional;
@@ -405,7 +401,7 @@ impl<'a> History<'a> {
             highest.check_clearable(&partial_view).map_err(|error| format!("after a kill, {error}"))?;
         }
         // The late commit of an unlocked lift is never refused.
-        highest.opposite_claims += if view.has_unlocked_reservation { NO_LIMIT } else { 0 };
+        highest.opposite_claims += (view.unlocked - old_unlocked).max(0);
         highest.check_set_offs(baseline, view)?;
         if !view.has_reservation {
             (*baseline, *highest) = (view.clone(), bounds);

@@ -315,9 +315,7 @@ impl MemoryBackend {
                 link,
                 json!({"kind": "payment", "number": transfer.number, "transfer": id, "decision": "record"}),
             ),
-            "returned" => {
-                self.submit_all(firm, link, [transfer.build_return(None).map_err(|error| error.to_string())?])
-            }
+            "returned" => self.submit_all(firm, link, transfer.build_return(None).map_err(|error| error.to_string())?),
             _ => self.submit_all(firm, link, [transfer.build_dismissal()]),
         }
     }
@@ -396,7 +394,7 @@ impl MemoryBackend {
             provisional: state.get_provisional_amount(debtor).0,
             reserved: locked.map(|open| open.reserve.amount.0 - open.restored.get_amount().0).sum(),
             has_reservation: !state.reservations.is_empty(),
-            has_unlocked_reservation: state.reservations.iter().any(|open| open.is_unlocked),
+            unlocked: state.reservations.iter().filter(|open| open.is_unlocked).map(|open| open.reserve.amount.0).sum(),
             invoices,
             other_open_amount,
             set_offs: store.set_offs[creditor].clone(),

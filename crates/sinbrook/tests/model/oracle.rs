@@ -6,17 +6,13 @@
 use std::rc::Rc;
 
 use crate::backend::AccountView;
-use crate::world::{Account, Books, Cents, Day, Kind};
+use crate::world::{Account, Books, Cents, Kind};
 
 /// What the inputs have shown of one event.
 #[derive(Clone, Debug, Default)]
 pub struct Facts {
     /// An input of either firm has reported this credit.
     pub is_reported: bool,
-    /// Only the debtor has reported it.
-    is_reported_by_debtor: bool,
-    /// That report may have ended. A repeat is no new report.
-    is_forgotten: bool,
     /// The source has it.
     pub is_booked: bool,
     /// A complete export has it.
@@ -38,7 +34,6 @@ pub struct Facts {
 pub struct Oracle {
     pub facts: Vec<Facts>,
     pub has_books: bool,
-    pub has_posted_day: bool,
     /// The last accepted export since the source became `books`.
     pub export: Option<Rc<Books>>,
     pub payables: Option<Rc<Books>>,
@@ -61,23 +56,9 @@ impl Oracle {
     /// Records an input that shows event `index`. With `is_attributed` it names invoices that the trustline has.
     pub fn add_report(&mut self, index: usize, is_attributed: bool, is_from_debtor: bool) {
         let facts = &mut self.facts[index];
-        if is_from_debtor && facts.is_forgotten {
-            return;
-        }
-        facts.is_attributed |= is_attributed && !facts.is_reported && !facts.is_booked && !facts.is_forgotten;
+        facts.is_attributed |= is_attributed && !facts.is_reported && !facts.is_booked;
         facts.is_attributed_by_debtor |= is_attributed && is_from_debtor && !facts.is_reported;
-        facts.is_reported_by_debtor = is_from_debtor && (facts.is_reported_by_debtor || !facts.is_reported);
         facts.is_reported = true;
-    }
-
-    /// Applies the known limit of an account without a posted day to the debtor's reports of transfers up to `sent_day`:
-    /// they end when other money closes their invoices, and 20 days after the transfer.
-    pub fn forget_debtor_reports(&mut self, account: &Account, sent_day: Day) {
-        for (facts, event) in self.facts.iter_mut().zip(&account.events).filter(|_| !self.has_posted_day) {
-            if facts.is_reported_by_debtor && !facts.is_booked && event.sent_day <= sent_day {
-                *facts = Facts { is_forgotten: true, ..Facts::default() };
-            }
-        }
     }
 
     /// Records a row of `books` for the invoice `index`.
@@ -100,7 +81,7 @@ impl Oracle {
                 self.add_row(index, &books);
             }
         }
-        (self.export, self.is_falsified, self.has_posted_day) = (Some(books), is_false, true);
+        (self.export, self.is_falsified) = (Some(books), is_false);
     }
 
     /// Returns the most unapplied credit that a typed account can have. It pays all invoices that are not held or excluded.
@@ -138,8 +119,8 @@ impl Oracle {
                 && facts.is_attributed_by_debtor
                 && events.iter().all(|other| other.kind != Kind::Return(index));
             for &(invoice, amount) in &event.parts {
-                // The dispute may be about this money.
-                disputes[invoice] = 0;
+                // The dispute may be about this money, once an input shows it.
+                disputes[invoice] *= Cents::from(!facts.is_reported && !facts.is_booked);
                 if (is_pending && self.has_books && !facts.is_booked)
                     || ((is_pending || is_kept) && event.parts.len() == 1)
                 {

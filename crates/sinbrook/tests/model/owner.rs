@@ -47,11 +47,7 @@ impl History<'_> {
         self.oracles[account].add_report(index, is_attributed, false);
         let facts = &mut self.oracles[account].facts[index];
         facts.is_booked |= is_booked;
-        let is_credit = self.accounts[account].events[index].is_credit();
-        facts.is_sent |= !is_credit;
-        if is_booked && is_credit && !self.settings.is_strict {
-            self.oracles[account].forget_debtor_reports(&self.accounts[account], self.today);
-        }
+        facts.is_sent |= !self.accounts[account].events[index].is_credit();
     }
 
     /// The debtor announces some of its new transfers.
@@ -352,7 +348,6 @@ impl History<'_> {
         self.firms[firm].posted_through = posted_through;
         if source == "typed" {
             self.send_valid(firm, Request::PostedThrough(posted_through))?;
-            receivables.iter().for_each(|account| self.oracles[*account].has_posted_day = true);
         } else {
             let first_day = old_day + 1 - self.random.draw_between(0, 2 * self.settings.irregularity);
             self.import_bank_statement(firm, first_day.min(posted_through), Some(posted_through))?;
@@ -567,7 +562,6 @@ impl History<'_> {
         owner.posted_through = if source == "books" { self.accounts[firm].books.posted_through } else { self.today };
         for account in list_accounts(firm)[0] {
             (self.oracles[account].has_books, self.oracles[account].export) = (source == "books", None);
-            self.oracles[account].has_posted_day |= source == "bank";
         }
         self.add_count("source changes", i64::from(self.today > 0));
         self.check_links()

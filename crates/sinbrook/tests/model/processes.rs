@@ -151,7 +151,7 @@ impl ProcessBackend {
                 provisional: (sign * get_cents(&trustline["provisional"])).max(0),
                 reserved: 0,
                 has_reservation: trustline["reserved"] != "0.00" || trustline["unlocked"] != "0.00",
-                has_unlocked_reservation: trustline["unlocked"] != "0.00",
+                unlocked: get_cents(&trustline["unlocked"]).abs(),
                 invoices: invoices.iter().filter_map(read_invoice).collect(),
                 other_open_amount: (invoices.iter())
                     .filter(|item| {

@@ -244,6 +244,26 @@ fn imports_one_row_without_loading_the_open_rows_of_its_customer() {
     assert!(growth < MAX_GROWTH_KIBIBYTES, "one row and one page raised the peak memory by {growth} KiB");
 }
 
+/// Release 0.4.0 has stored a credit of 120 from the florist's parent for INV-102, which the nursery had not posted.
+#[test]
+fn asks_about_a_credit_of_an_earlier_release_once_its_invoice_arrives() {
+    let archive = extract_fixture("format-5-release.tar.gz");
+    let mut nodes = ["nursery", "florist"].map(|name| load_node(&archive, name));
+    start_nodes(&mut nodes);
+    let [nursery, florist] = &nodes;
+    let trustline = TrustlineId::from_keys(nursery.public_key, florist.public_key);
+    wait_for_agreement(nursery, florist, trustline);
+    let post_invoice = |number, date| nursery.run_json(&["invoice", "florist", number, "150", "--issue-date", date]);
+    post_invoice("INV-104", "2027-01-06");
+    assert_eq!(list_field(nursery, "/v1/transfers", "amount"), json!([]));
+    post_invoice("INV-102", "2027-01-06");
+    assert_eq!(list_field(nursery, "/v1/transfers", "amount"), json!(["120.00"]));
+    nursery.run_json(&["resolve-transfer", &find_transfer(nursery), "record"]);
+    post_invoice("INV-102", "2027-01-06");
+    assert_eq!(list_field(nursery, "/v1/transfers", "amount"), json!([]));
+    assert_eq!(list_field(nursery, "/v1/invoices", "remainder"), json!(["30.00", "150.00", "600.00"]));
+}
+
 /// The brewery's `bank.csv` has a booked row of 100, an open one of 33 and a dismissed one of 44.
 #[test]
 fn converts_open_transfers_once_and_books_no_row_of_an_earlier_release_again() {

@@ -91,14 +91,20 @@ fn payment_that_records_a_bank_row_may_quote_an_ended_announcement() {
 }
 
 #[test]
-#[should_panic(expected = "bug 5302")]
 fn false_statement_hides_neither_an_announcement_nor_a_debit_of_one_invoice() {
     let mut log = create_books_log();
     log.issue_valid(BUYER, build_hold(100, HoldReason::Payment, &["A"]));
     log.issue_valid(BUYER, build_pending(OwnDebit, 100, 105, &["A"]));
     log.set_day(105);
     log.issue_statement(build_header(105), &[("A", 300), ("B", 500)]).unwrap();
-    assert_eq!(log.get_debt(), [800, 700], "bug 5302");
+    assert_eq!(log.get_debt(), [800, 700]);
+
+    let mut log = create_bank_log();
+    log.issue_document(BUYER, "unknown", build_hold(100, HoldReason::Payment, &["A"])).unwrap();
+    log.issue_valid(BUYER, build_pending(OwnDebit, 100, 99, &["A"]));
+    log.issue_valid(SELLER, build_bank_payment(100, 96, &[]));
+    log.issue_valid(SELLER, build_posting(Some(96), 99));
+    assert_eq!(log.get_debt(), [800, 700]);
 }
 
 #[test]
@@ -134,15 +140,42 @@ fn own_debit_keeps_its_invoice_out_of_set_offs_whatever_the_creditor_posts() {
 }
 
 #[test]
-fn own_debit_on_a_typed_account_ends_with_its_payment_or_its_age() {
+fn debtor_report_on_a_typed_account_lasts_until_a_credit_of_20_days_later() {
+    for report in [build_pending(OwnDebit, 100, 105, &["A"]), build_hold(100, HoldReason::Payment, &["A"])] {
+        let mut log = Log::new_version_7();
+        ["A", "B", "C"].into_iter().for_each(|number| _ = log.issue_invoice(SELLER, number, 100).unwrap());
+        log.issue_valid(BUYER, report);
+        log.issue_valid(SELLER, build_credit_note(100, Some("A")));
+        assert_eq!((log.get_debt(), log.replay.state.get_set_off_time()), ([200, 100], None));
+        for (day, expected) in [(119, [190, 90]), (120, [180; 2])] {
+            log.set_day(day);
+            log.issue_valid(SELLER, build_payment(10, &["B"], None));
+            assert_eq!(log.get_debt(), expected);
+        }
+    }
+}
+
+#[test]
+fn expired_debit_still_bounds_its_invoice() {
     let mut log = Log::new_version_7();
-    ["A", "B", "C"].into_iter().for_each(|number| _ = log.issue_invoice(SELLER, number, 100).unwrap());
-    ["A", "B"].into_iter().for_each(|number| log.issue_valid(BUYER, build_pending(OwnDebit, 100, 100, &[number])));
-    log.issue_valid(SELLER, build_payment(100, &["A"], None));
-    assert_eq!((log.get_debt(), log.list_causes()), ([200, 100], vec![(Cause::PendingCredit, 100)]));
+    ["A", "B"].into_iter().for_each(|number| _ = log.issue_invoice(SELLER, number, 100).unwrap());
+    log.issue_valid(BUYER, build_pending(OwnDebit, 100, 100, &["B"]));
+    log.set_day(115);
+    log.issue_valid(SELLER, build_payment(10, &["A"], None));
+    assert_eq!(log.list_causes(), [(Cause::NotPayable, 100)]);
+}
+
+#[test]
+fn own_debit_of_version_7_ends_with_its_payment_or_its_age() {
+    let mut log = Log { rules: EntryRules::Version7, ..Log::new() };
+    log.set_day(100);
+    ["A", "B", "C"].into_iter().for_each(|number| _ = log.issue_invoice(SELLER, number, 30).unwrap());
+    ["A", "B"].into_iter().for_each(|number| log.issue_valid(BUYER, build_pending(OwnDebit, 30, 100, &[number])));
+    log.issue_valid(SELLER, build_payment(30, &["A"], None));
+    assert_eq!((log.get_debt(), log.list_causes()), ([60, 30], vec![(Cause::PendingCredit, 30)]));
     log.now = log.replay.state.get_set_off_time().unwrap();
     log.append_set_off().unwrap();
-    assert_eq!((log.now.get_date(), log.list_causes()), (Date(115), vec![(Cause::NotPayable, 100)]));
+    assert_eq!((log.now.get_date(), log.list_causes()), (Date(115), vec![(Cause::NotPayable, 30)]));
 }
 
 #[test]

@@ -55,6 +55,8 @@ struct Mill {
     logs: RefCell<Vec<Log>>,
     /// The number of documents after which the next import is killed.
     document_limit: Option<usize>,
+    /// The version for which the planners write. The log takes every document, as after the peer's upgrade.
+    ledger_version: u16,
 }
 
 impl LogReader for Mill {
@@ -73,7 +75,7 @@ impl Mill {
         let (source, bank_from, bank_posted_through) = Default::default();
         let firm = FirmView { source, bank_from, bank_posted_through, currency: "EUR".into(), today: parse_day("15") };
         let logs = [1, 2].map(|id| Log { replay: Replay::new(TrustlineId([id; 16])), numbers: BTreeMap::new() });
-        let mill = Self { firm, logs: RefCell::new(logs.into()), document_limit: None };
+        let mill = Self { firm, logs: RefCell::new(logs.into()), document_limit: None, ledger_version: 7 };
         for (index, side) in [0, 1].into_iter().flat_map(|index| Side::ALL.map(|side| (index, side))) {
             let profile = Profile { name: "Firm".into(), currency: "EUR".into(), ..Profile::default() };
             let body = DocumentBody::build_opening(profile, build_terms(None));
@@ -119,7 +121,7 @@ impl Mill {
             peer_name: PEER_NAMES[usize::from(index)].into(),
             account_code: None,
             has_caught_up: true,
-            ledger_version: 7,
+            ledger_version: self.ledger_version,
             state: log.replay.state.clone(),
             queued_documents: Vec::new(),
         };
@@ -204,6 +206,14 @@ impl Mill {
                 self.document_limit = count.parse().ok();
                 return Ok(());
             }
+            ["version", version] => {
+                self.ledger_version = version.parse().unwrap();
+                return Ok(());
+            }
+            ["convert-returns"] => {
+                let documents = self.list_views()[index].read(self, |account| account.exclude_old_returns()).unwrap();
+                return documents.into_iter().try_for_each(|document| self.issue_document(index, OWN_SIDE, document));
+            }
             ["import", ref days @ ..] => return self.import_files(files, days),
             ["posted-through", day] => {
                 return self.post_day(index, Some(parse_day(day)), build_posted_through(parse_day(day), None));
@@ -242,12 +252,12 @@ impl Mill {
                         && (command != "returned" || transfer.amount < Amount::ZERO)
                 };
                 let transfer = self.list_transfers().into_iter().find(is_selected).ok_or("no transfer is open")?;
-                let document = match command {
+                let documents = match command {
                     "record" => return self.type_payment(index, json!({"number": "R", "transfer": transfer.id, "amount": amounts.first(), "decision": decision})),
                     "returned" => transfer.build_return(amounts.first().map(|amount| parse_amount(amount))).unwrap(),
-                    _ => transfer.build_dismissal(),
+                    _ => vec![transfer.build_dismissal()],
                 };
-                return self.issue_document(index, OWN_SIDE, document);
+                return documents.into_iter().try_for_each(|document| self.issue_document(index, OWN_SIDE, document));
             }
             ["credit-note", number, amount, ref invoices @ ..] => {
                 let view = self.list_views().remove(index);
