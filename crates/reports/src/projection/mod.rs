@@ -13,8 +13,8 @@ use std::sync::{Mutex, PoisonError};
 use std::{fs, io};
 
 use rusqlite::{Connection, ErrorCode, OpenFlags, params};
-use sinbrook_platform::disk::open_for_sync;
-use sinbrook_platform::files::build_private_options;
+use sinbrook_platform::disk::{open_for_sync, replace_file};
+use sinbrook_platform::files::{build_private_options, create_private_file};
 use sinbrook_protocol::ledger::{DocumentKey, Head, Operation, Side, TrustlineState};
 use sinbrook_protocol::{Digest, PublicKey, Time, TrustlineId, wire};
 use sinbrook_sqlite::checksums::{lacks_checksums, open_checked_database};
@@ -28,6 +28,8 @@ use super::{LedgerReader, ReportError, Snapshot, Trustline};
 
 /// A transaction ends with the first trustline that takes it above this number of entries.
 const TRANSACTION_SIZE: u64 = 50_000;
+/// The suffix of new books until they have the feed of the old ones.
+const STAGING_SUFFIX: &str = "-new";
 
 /// The derived database of one node. Nothing is opened or created before the first `catch_up`.
 pub struct Projection {
@@ -119,10 +121,12 @@ impl Projection {
 
     fn remove_files(&self) -> io::Result<()> {
         self.generation.fetch_add(1, atomic::Ordering::Relaxed);
-        ["-wal", "-shm", ""].into_iter().try_for_each(|suffix| match fs::remove_file(self.get_path(suffix)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result,
-        })
+        self.remove_database("")
+    }
+
+    fn remove_database(&self, suffix: &str) -> io::Result<()> {
+        let paths = ["-wal", "-shm", "-journal", ""].map(|extension| self.get_path(&format!("{suffix}{extension}")));
+        paths.iter().try_for_each(|path| remove_file(path))
     }
 
     /// Replaces books of an earlier version, but keeps their feed, so that its cursors stay valid.
@@ -137,17 +141,29 @@ impl Projection {
                 connection.query_row("SELECT count(*) FROM dbstat", [], |_| Ok(()))?;
                 return Ok(connection);
             }
-            0 => OldFeed::default(),
+            0 => {
+                drop(connection);
+                self.remove_files()?;
+                create_books(&self.data_directory)?;
+                let connection = self.connect_writer()?;
+                create_tables(&connection)?;
+                return Ok(connection);
+            }
             1..FORMAT_VERSION => OldFeed::read(&connection)?,
             _ => return Err(ReportError::Diverged),
         };
         drop(connection);
-        self.remove_files()?;
-        create_books(&self.data_directory)?;
-        let connection = self.connect_writer()?;
-        create_tables(&connection)?;
-        old_feed.write_rows(&connection)?;
-        Ok(connection)
+        // The old books have the only copy of the feed's order until the new ones replace them in one step.
+        self.remove_database(STAGING_SUFFIX)?;
+        create_private_file(&self.get_path(STAGING_SUFFIX)).map_err(io::Error::other)?;
+        let staged = open_checked_database(&self.get_path(STAGING_SUFFIX), OpenFlags::default())?;
+        create_tables(&staged)?;
+        old_feed.write_rows(&staged)?;
+        drop(staged);
+        self.generation.fetch_add(1, atomic::Ordering::Relaxed);
+        ["-wal", "-shm"].into_iter().try_for_each(|suffix| remove_file(&self.get_path(suffix)))?;
+        replace_file(&self.get_path(STAGING_SUFFIX), &self.get_path(""))?;
+        Ok(self.connect_writer()?)
     }
 
     fn connect_writer(&self) -> rusqlite::Result<Connection> {
@@ -195,6 +211,10 @@ pub fn create_books(data_directory: &Path) -> io::Result<()> {
 /// Returns the path of the books, or with a `suffix` that of an auxiliary file.
 fn get_books_path(data_directory: &Path, suffix: &str) -> PathBuf {
     data_directory.join(format!("ledger.sqlite-books{suffix}"))
+}
+
+fn remove_file(path: &Path) -> io::Result<()> {
+    fs::remove_file(path).or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
 /// Prepares an empty database for a [`BookedLog`].

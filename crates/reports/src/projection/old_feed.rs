@@ -4,7 +4,6 @@ use rusqlite::{Connection, Result};
 use sinbrook_sqlite::sql::{execute_statement, query_rows};
 
 /// The rows of `heads` and `changes`, which are equal in all versions.
-#[derive(Default)]
 pub(super) struct OldFeed {
     heads: Vec<(u32, bool, i64, Vec<u8>)>,
     changes: Vec<(i64, i64, i64)>,

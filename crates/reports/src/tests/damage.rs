@@ -111,7 +111,13 @@ fn feed_cursor_survives_a_restart_and_an_upgrade_from_books_without_checksums() 
                CREATE TABLE items (id); DETACH books; PRAGMA user_version = 7; PRAGMA journal_mode = WAL";
     old_books.execute_batch(sql).unwrap();
     drop(old_books);
-    fs::rename(old_path, path).unwrap();
+    fs::rename(old_path, &path).unwrap();
+    // One upgrade fails while it creates the new books, and the next one finds half of such a file.
+    let (firm, staging_path) = (&network.firms[0], path.with_extension("sqlite-books-new"));
+    fs::create_dir(&staging_path).unwrap();
+    assert!(firm.projection.catch_up(&network.build_ledger(0), &Default::default()).is_err());
+    fs::remove_dir(&staging_path).unwrap();
+    fs::write(&staging_path, "SQLite format 3").unwrap();
     assert_eq!(read_lists(&network), expected);
 }
 

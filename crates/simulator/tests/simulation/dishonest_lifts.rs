@@ -253,8 +253,7 @@ fn documents_do_not_wait_for_an_unlocked_reservation() {
 
 /// The excess is a signed claim that enters the balance once the limit has room.
 #[test]
-#[should_panic(expected = "bug 5203")]
-fn late_commit_on_paid_debt_changes_no_net_balance() {
+fn late_commit_on_paid_debt_leaves_a_signed_claim_until_the_limit_has_room() {
     let (mut ring, secret) = start_attack();
     let ([creditor, debtor], now) = ([2, 3].map(|position| ring.get_firm(position)), ring.simulation.get_time());
     ring.simulation.switch_clearing(false);
@@ -273,5 +272,9 @@ fn late_commit_on_paid_debt_changes_no_net_balance() {
     let view = ring.simulation.get_view(creditor, debtor);
     assert_eq!(view.record.state.get_debt(view.side) + view.record.state.get_over_limit_amount(view.side), DEBT);
     assert!(ring.simulation.summarize_logs().iter().all(|summary| summary.violations.is_empty()));
-    assert_eq!(list_net_debts(&ring), earlier_net_debts, "bug 5203: the claim of node 3 is outside its balance");
+    assert_eq!(ring.simulation.get_debt(creditor, debtor), Amount::ZERO);
+    let body = DocumentBody::Amend(vec![Setting::GrantedLimit(LIMIT)]);
+    assert_eq!(ring.simulation.post_document(debtor, creditor, Document { number: "2".into(), body }), SAVED);
+    ring.simulation.run_for(SECOND);
+    assert_eq!(list_net_debts(&ring), earlier_net_debts);
 }

@@ -437,6 +437,38 @@ fn sequencer_cannot_backdate_invoices_in_the_first_catch_up_of_a_run() {
 }
 
 #[test]
+fn lost_disk_gets_the_approved_invoices_of_past_days_back() {
+    let (Attack { mut simulation, attacker: sequencer, victim: follower }, _) = prepare_backdated_invoices();
+    for index in 0..10 {
+        let invoice = build_invoice(format!("day {index}"), APPROVAL_LIMIT);
+        assert_eq!(simulation.post_document(sequencer, follower, invoice), SAVED);
+        simulation.run_for(DAY);
+    }
+    simulation.start_fault(FaultKind::Crash(follower, CrashKind::EmptyDisk), SECOND);
+    simulation.assert_promises(&[]);
+}
+
+/// The victim has signed eleven small invoices, and gets ten backdated ones in their place.
+#[test]
+#[should_panic(expected = "bug 804")]
+fn sequencer_cannot_backdate_the_entries_that_it_returns_to_a_lost_disk() {
+    let (mut attack, entries) = prepare_backdated_invoices();
+    let (head, backup) = (attack.get_head(), attack.simulation.take_backup(attack.victim));
+    for index in 0..11 {
+        let invoice = build_invoice(format!("small {index}"), Amount(1));
+        assert_eq!(attack.simulation.post_document(attack.attacker, attack.victim, invoice), SAVED);
+    }
+    attack.simulation.withhold_messages(attack.attacker, |_, message| {
+        matches!(message, Message::Ledger(LedgerMessage::Entries { .. }))
+    });
+    attack.simulation.start_fault(FaultKind::Crash(attack.victim, CrashKind::OldDisk(backup)), SECOND);
+    attack.simulation.run_for(3 * SECOND);
+    attack.send_messages(vec![attack.build_batch(head, entries)]);
+    let approved_amount = get_approved_amount(&attack);
+    assert!(approved_amount <= APPROVAL_LIMIT, "bug 804: {approved_amount} is approved on one day");
+}
+
+#[test]
 fn neighbour_cannot_feed_a_forged_history_to_an_empty_disk() {
     for attacker_side in Side::ALL {
         let Attack { mut simulation, attacker, victim } = Attack::new(attacker_side);

@@ -303,3 +303,26 @@ fn lifts_share_one_upload_and_then_the_network_is_silent() {
     assert_eq!(upload_count.load(Ordering::Relaxed), 2, "one for each holder");
     assert!(simulation.get_time() - simulation.get_last_frame_time() > 50 * MINUTE);
 }
+
+/// Holder 1 returns to a disk with entries that both ends have lost and replaced, and is the first to answer.
+#[test]
+#[should_panic(expected = "bug 6201")]
+fn old_record_with_replaced_entries_does_not_prevail_over_a_current_one() {
+    let mut simulation = build_network(0);
+    simulation.run_for(2 * LOG_UPLOAD_DELAY);
+    let backups = Vec::from_iter((0..=CUSTOMER).map(|firm| simulation.take_backup(firm)));
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("lost", CENT)), SAVED);
+    simulation.run_for(2 * LOG_UPLOAD_DELAY);
+    let holder_backup = simulation.take_backup(HOLDERS[0]);
+    for (firm, backup) in (0..).zip(backups) {
+        simulation.start_fault(FaultKind::Crash(firm, CrashKind::OldDisk(backup)), SECOND);
+    }
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("new", CENT)), SAVED);
+    simulation.run_for(2 * LOG_UPLOAD_DELAY);
+    simulation.start_fault(FaultKind::Crash(HOLDERS[0], CrashKind::OldDisk(holder_backup)), SECOND);
+    simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::EmptyDisk), 2 * SECOND);
+    HOLDERS[1..].iter().for_each(|&firm| simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), 6 * SECOND));
+    simulation.run_for(MINUTE);
+    assert_eq!(list_invoices(&simulation, OWNER, CUSTOMER), ["new"], "bug 6201");
+}

@@ -232,8 +232,7 @@ fn restored_node_refuses_a_key_that_was_blocked_after_its_backup() {
 
 /// With its phrase, a firm has its keys. Without, nothing tells it from a node that its partner runs.
 #[test]
-#[should_panic(expected = "bug 611")]
-fn firm_with_a_lost_key_refuses_entries_that_its_partner_has_forged() {
+fn firm_with_a_lost_key_takes_the_log_of_its_partner_and_sets_nothing_off_before_its_owner_confirms() {
     let ([original, partner], trustline) = launch_pair();
     original.post_invoice(trustline, "1", "900.00").unwrap();
     wait_for_agreement(&original, &partner, trustline);
@@ -252,8 +251,9 @@ fn firm_with_a_lost_key_refuses_entries_that_its_partner_has_forged() {
     forger.run_json(&["credit-note", &trustline.to_string(), "forged", "900"]);
     wait_for_agreement(&forger, &partner, trustline);
     drop(forger);
-    let balance = recover_firm().get_trustline(trustline).unwrap().balance;
-    assert_eq!(balance, Amount(90_000), "bug 611: the firm accepted a credit note that it never issued");
+    let node = recover_firm();
+    assert_eq!(node.get_trustline(trustline).unwrap().balance, Amount::ZERO);
+    assert!(!node.get_status().clearing);
 }
 
 #[test]

@@ -299,7 +299,9 @@ impl Node {
         let Recovery { key, gate, locator, sessions, answers, unapplied_count, .. } = &*self.recovery;
         let is_answered = sessions.contains_key(&link) && answers.contains_key(&link);
         let needs_answer = key.is_some() && (locator.holders.is_empty() || self.is_holder(link));
-        *gate != Gate::Open || (needs_answer && (!is_answered || *unapplied_count > 0))
+        // The peer must learn of a loss before it compares the logs.
+        let must_report_loss = key.is_some() && !sessions.contains_key(&link) && self.has_lost_disk(link);
+        *gate != Gate::Open || must_report_loss || (needs_answer && (!is_answered || *unapplied_count > 0))
     }
 
     /// Returns true if the follower of `link` must not announce its head yet.

@@ -12,7 +12,7 @@ use sinbrook_simulator::checker::check_history;
 use sinbrook_simulator::simulator::{CrashKind, Fault, FaultKind, Options, Reply, Simulation, build_invoice};
 
 use super::faults::{add_fault, may_lose_disk};
-use super::losses::{LossInjector, build_fault_history, wait_for_deadlines};
+use super::losses::{LossInjector, build_fault_history, finish_lost_trustlines};
 use super::queued_holds::ProposalRecorder;
 use super::recorder::is_tracing;
 use super::splits::check_splits;
@@ -251,7 +251,7 @@ impl History {
         let healed_at = simulation.get_faults().iter().map(Fault::get_end).max().unwrap_or_default();
         simulation.run_until(healed_at);
         simulation.run_until_idle(REST_TIMEOUT);
-        wait_for_deadlines(simulation)?;
+        finish_lost_trustlines(simulation)?;
         let summaries = simulation.summarize_logs();
         let history = check_history(&summaries, &build_fault_history(simulation, BTreeSet::new(), healed_at));
         check_at_rest(simulation, &history)?;

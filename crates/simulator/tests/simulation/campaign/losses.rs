@@ -91,8 +91,14 @@ pub fn list_lost_trustlines(simulation: &Simulation) -> Vec<[u32; 2]> {
     ends.map(<[u32; 2]>::from).collect()
 }
 
-/// Runs a healed network until the lifts that may have lost an edge have ended, for at most two weeks.
-pub fn wait_for_deadlines(simulation: &mut Simulation) -> anyhow::Result<()> {
+/// Opens a lost trustline of a healed network again, since a restored node may have refused the queued opening. Then
+/// runs until the lifts that may have lost an edge have ended, for at most two weeks.
+pub fn finish_lost_trustlines(simulation: &mut Simulation) -> anyhow::Result<()> {
+    for [firm, peer] in list_lost_trustlines(simulation) {
+        let index = simulation.get_submissions(firm).iter().position(|submission| submission.peer == peer);
+        simulation.repeat_submission(simulation.get_time(), firm, index.expect("the first document is the opening"));
+        simulation.run_until_idle(REST_TIMEOUT);
+    }
     let end = simulation.get_time() + 14 * DAY;
     while !list_lost_trustlines(simulation).is_empty()
         && (0..simulation.get_firm_count()).any(|firm| count_open_lifts(simulation, firm) > 0)

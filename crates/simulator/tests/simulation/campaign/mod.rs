@@ -235,7 +235,7 @@ impl Scenario {
         run_until_time(&mut self.simulation, healed_at)?;
         self.simulation.run_until_idle(REST_TIMEOUT);
         self.repeat_lost_unblocks();
-        losses::wait_for_deadlines(&mut self.simulation)?;
+        losses::finish_lost_trustlines(&mut self.simulation)?;
         let healed_at = self.get_heal_time();
         let mut summaries = self.simulation.summarize_logs();
         self.recorder.set_true_times(&mut summaries);
