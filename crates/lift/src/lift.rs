@@ -26,6 +26,8 @@ pub(crate) struct Lift {
     pub is_new_in_this_run: bool,
     /// The downstream edge is unknown, and may be on a trustline that has not caught up since a loss of data.
     pub may_lack_downstream: bool,
+    /// The upstream trustline has caught up without the reservation.
+    pub lacks_upstream: bool,
     /// When the lift is unlocked unless it has a verdict by then. It is set while upstream requests an abort.
     pub unlock_time: Option<Time>,
     /// Among honest nodes the lift can no longer commit, but a failure downstream delays the abort.
@@ -58,6 +60,7 @@ impl Lift {
             secret: None,
             is_new_in_this_run: false,
             may_lack_downstream: false,
+            lacks_upstream: false,
             unlock_time: None,
             is_unlocked: false,
             is_stalled: false,

@@ -90,7 +90,7 @@ impl Lift {
         let schedule = &self.record.schedule;
         // An earlier run of the last node may have aborted. A poll from upstream shows that nobody has learned of that.
         let last_accepts_reveal = !self.is_unlocked
-            && (!self.is_recovered() || self.has_peer_polled(Upstream) || self.record.age.elapsed >= RECOVERY_PERIOD);
+            && (!self.is_recovered() || self.is_polled() || self.record.age.elapsed >= RECOVERY_PERIOD);
         let secrets = [
             self.get_peer_commit(Downstream),
             self.get_peer_commit(Upstream).filter(|_| !self.is_past_forward_cutoff()),
@@ -133,10 +133,11 @@ impl Lift {
 
     fn choose_undecided_signal(&self, now: Time, direction: Direction, has_caught_up: [bool; 2]) -> Option<Signal> {
         let is_initiator = self.record.schedule.is_initiator();
-        let lacks_upstream = has_caught_up[Upstream as usize] && self.record.get_edge(Upstream).is_none();
         match direction {
             // Node 1 accepts no reveal any more, so the last node can abort unless it has committed.
             Upstream if is_initiator && self.is_unlocked => Some(Signal::Poll),
+            // The abort of the last node may not reach node 1 on its way upstream.
+            Downstream if is_initiator && self.has_peer_aborted(Upstream) => Some(Signal::Cancel),
             _ if is_initiator && let Some(secret) = self.record.revealed_secret => Some(Signal::Reveal(secret)),
             // This is no verdict, because an earlier run may have forwarded the reservation.
             Upstream if self.is_cancelled() && self.is_unforwarded() => Some(Signal::Decided(Verdict::Abort, None)),
@@ -144,7 +145,7 @@ impl Lift {
             Upstream if is_initiator || !self.knows_downstream() => self.is_recovered().then_some(Signal::Poll),
             Upstream => self.is_stalled.then_some(Signal::Poll),
             // An initiator cannot have revealed without that edge, and an intermediary forgets it only after a refused offer.
-            Downstream if lacks_upstream => Some(Signal::Cancel),
+            Downstream if self.lacks_upstream => Some(Signal::Cancel),
             Downstream if is_initiator => None,
             Downstream if self.is_cancelled() => Some(Signal::Cancel),
             Downstream => {
@@ -224,7 +225,12 @@ impl Lift {
 
     /// At the last node, a poll counts as a cancel.
     fn is_abort_requested(&self) -> bool {
-        self.is_cancelled() || (self.record.schedule.is_last() && self.has_peer_polled(Upstream))
+        self.is_cancelled() || (self.record.schedule.is_last() && self.is_polled())
+    }
+
+    /// A poll cannot pass an upstream edge that both of its ends have lost, so the loss counts as one.
+    fn is_polled(&self) -> bool {
+        self.has_peer_polled(Upstream) || self.lacks_upstream
     }
 
     fn has_peer_polled(&self, direction: Direction) -> bool {

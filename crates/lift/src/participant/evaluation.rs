@@ -26,6 +26,8 @@ impl Participant {
                 self.table.finish_lift(lift_id, &lift);
             } else {
                 lift.may_lack_downstream = !lift.knows_downstream() && self.may_lack_reservations(now);
+                lift.lacks_upstream = lift.record.get_edge(Direction::Upstream).is_none()
+                    && self.has_caught_up(&lift, Direction::Upstream);
                 self.age_lift(now, &mut lift);
                 self.decide_lift(now, &mut lift);
                 lift.update_unlock(now);

@@ -181,6 +181,9 @@ impl Host {
         match reason {
             // An honest sequencer can have sent the entry before it heard of the block.
             DisconnectReason::BlockedKey(cause) if cause.contains("the sequencer's key is blocked") => {}
+            // The proofs of the follower's clock are lost with both disks, so a wrong clock delays the catch-up.
+            DisconnectReason::Violation(cause)
+                if cause.contains("a day ahead") && self.neighbours[slot as usize].head_before_loss.is_some() => {}
             DisconnectReason::Violation(cause) | DisconnectReason::BlockedKey(cause) => {
                 self.neighbours[slot as usize].violation.get_or_insert(cause);
             }

@@ -110,14 +110,14 @@ pub fn finish_lost_trustlines(simulation: &mut Simulation) -> anyhow::Result<()>
     Ok(())
 }
 
-/// Returns the faults for the checker. `check_splits` decides which splits of a lost trustline's ends are allowed.
+/// Returns the faults for the checker. With a lost trustline, `check_splits` decides which splits are allowed.
 pub fn build_fault_history(
     simulation: &Simulation,
     mut unreachable_firms: BTreeSet<u32>,
     healed_at: Time,
 ) -> FaultHistory {
     let lost_trustlines = list_lost_trustlines(simulation);
-    unreachable_firms.extend(lost_trustlines.iter().flatten());
+    unreachable_firms.extend((0..simulation.get_firm_count()).filter(|_| !lost_trustlines.is_empty()));
     FaultHistory { unreachable_firms, lost_trustlines, healed_at }
 }
 

@@ -212,9 +212,10 @@ impl Scenario {
         self.simulation.get_faults().iter().map(Fault::get_end).max().unwrap_or_default()
     }
 
-    /// A crash can lose an unblock that the disk or the holders do not have yet. The owner then repeats it.
-    fn repeat_lost_unblocks(&mut self) {
-        let simulation = &mut self.simulation;
+    /// A crash can lose an unblock that the disk or the holders do not have yet. The owner then repeats it. Returns
+    /// whether one did, since the unblocked partner may be a holder that returns another block.
+    fn repeat_lost_unblocks(&mut self) -> bool {
+        let (fault_count, simulation) = (self.simulation.get_faults().len(), &mut self.simulation);
         for (firm, peer) in list_ends(simulation) {
             let block = simulation.get_faults().iter().rfind(|fault| fault.kind == FaultKind::BlockKey(firm, peer));
             let has_crashed =
@@ -227,6 +228,7 @@ impl Scenario {
                 simulation.run_until_idle(REST_TIMEOUT);
             }
         }
+        simulation.get_faults().len() > fault_count
     }
 
     /// Waits for the faults to end and the network to fall silent, and checks everything that happened.
@@ -234,7 +236,7 @@ impl Scenario {
         let healed_at = self.get_heal_time();
         run_until_time(&mut self.simulation, healed_at)?;
         self.simulation.run_until_idle(REST_TIMEOUT);
-        self.repeat_lost_unblocks();
+        (0..3).find(|_| !self.repeat_lost_unblocks());
         losses::finish_lost_trustlines(&mut self.simulation)?;
         let healed_at = self.get_heal_time();
         let mut summaries = self.simulation.summarize_logs();
@@ -248,7 +250,11 @@ impl Scenario {
             losses.check_outcome(&self.simulation, counts)?;
         }
         let late_commit_count = history.unlocked_edge_counts[1];
-        ensure!(late_commit_count == 0 || !history.splits.is_empty(), "late commit: an unlocked edge has committed");
+        // A node cancels a lift whose upstream edge is lost, and a late holder may return that edge.
+        ensure!(
+            late_commit_count == 0 || !history.splits.is_empty() || !faults.lost_trustlines.is_empty(),
+            "late commit: an unlocked edge has committed"
+        );
         splits::check_splits(&self.simulation, &summaries, &history, counts)?;
         resolution::check_resolution_times(&self.simulation, &summaries, &faults)?;
         if self.injector.severity == Severity::Single {

@@ -19,7 +19,7 @@ struct Proposal {
     nonce: u64,
     operation: Operation,
     sent_at: Time,
-    /// The arrival of its refusal. A crash can keep that from the disk.
+    /// When the sequencer has sent the refusal that has arrived. A crash can keep that from the disk.
     refused_at: Option<Time>,
 }
 
@@ -42,7 +42,7 @@ impl ProposalRecorder {
                             let proposal = proposals
                                 .iter_mut()
                                 .rfind(|own| (own.firm, own.peer, own.nonce) == (firm, peer, *nonce));
-                            proposal.unwrap().refused_at = (*rejection != Rejection::Blocked).then_some(time);
+                            proposal.unwrap().refused_at = (*rejection != Rejection::Blocked).then_some(frame.sent_at);
                         }
                         _ => {}
                     }

@@ -106,7 +106,12 @@ pub fn check_splits(
             simulation.get_faults().iter().filter(|fault| fault.start <= end && fault.get_end() >= start).collect();
         let split = format!("lift {lift} changed the net position of firm {firm} by {gain}");
         ensure!(faults.iter().map(|fault| count_failures(fault)).sum::<usize>() > 1, "single fault: {split}");
-        ensure!(faults.iter().any(|fault| fault.get_end() > start + RECOVERY_PERIOD), "short faults: {split}");
+        // An edge that both ends have lost is a failure without an end.
+        let has_lost_edge = losses::list_lost_trustlines(simulation)
+            .iter()
+            .any(|&[firm, _]| losses::has_lost_edge(simulation, summaries, lift, firm));
+        let failure_end = if has_lost_edge { Some(end) } else { faults.iter().map(|fault| fault.get_end()).max() };
+        ensure!(failure_end > Some(start + RECOVERY_PERIOD), "short faults: {split}");
         let ends = summaries.iter().filter(|end| end.lift_edges.iter().any(|edge| edge.lift == lift));
         let pairs = ends.map(|end| [end.firm, end.peer]).filter(|pair| pair.contains(&firm));
         let neighbours: Vec<u32> = pairs.flatten().filter(|&other| other != firm).collect();
