@@ -9,7 +9,7 @@ use sinbrook_protocol::ledger::{
 use sinbrook_protocol::{Amount, LinkId, Time};
 use sinbrook_sqlite::row_store;
 
-use super::projection::read_state;
+use super::snapshot::read_state;
 use super::{DeferredError, ReportError, Snapshot, Trustline};
 
 /// Returns an entry that finalizes the provisional amount of `state` at `time`. No log gets it.

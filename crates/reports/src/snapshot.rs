@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::ledger::{DocumentKey, DocumentKind, DocumentRecord, Profile, Side};
+use sinbrook_protocol::ledger::{DocumentKey, DocumentKind, DocumentRecord, Profile, Side, TrustlineState};
 use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord};
 use sinbrook_protocol::{LinkId, PublicKey, Time, TrustlineId};
+use sinbrook_sqlite::row_store::decode_column;
+use sinbrook_sqlite::sql::find_row;
 use utoipa::ToSchema;
 
 use super::database::{Direction, EntryId};
@@ -181,4 +183,11 @@ impl Snapshot {
     pub fn find_trustline(&self, id: TrustlineId) -> Result<&Trustline, ReportError> {
         self.trustlines.iter().find(|trustline| trustline.id == id).ok_or(ReportError::UnknownTrustline(id))
     }
+}
+
+/// Returns the state after the entries of `trustline` that the books cover.
+pub(super) fn read_state(connection: &Connection, trustline: &Trustline) -> Result<TrustlineState, ReportError> {
+    let sql = "SELECT state FROM states WHERE link = ?";
+    let state = find_row(connection, sql, [trustline.link.0], |row| Ok(decode_column(row.get_ref(0)?).ok()))?;
+    state.unwrap_or_else(|| Some(TrustlineState::new(trustline.id))).ok_or(ReportError::Diverged)
 }

@@ -15,12 +15,10 @@ use std::{ptr, slice};
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 use rusqlite::{Connection, OpenFlags};
 
-use crate::wal_checksums;
+use crate::wal_checksums::{self, PAGE_BYTES};
 
 const VFS_NAME: &CStr = c"sinbrook-checksums";
 
-/// SQLite's default page size.
-pub(crate) const PAGE_BYTES: usize = 4096;
 const CHECKSUM_BYTES: usize = 4;
 const CONTENT_BYTES: usize = PAGE_BYTES - CHECKSUM_BYTES;
 

@@ -16,8 +16,8 @@ use std::{fs, io, slice};
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods};
 use sinbrook_platform::disk::{FileId, read_file_id};
 
-use crate::checksums::PAGE_BYTES;
-
+/// SQLite's default page size.
+pub(crate) const PAGE_BYTES: usize = 4096;
 const WAL_HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
 /// A frame is a header and a page. The header of the WAL is shorter than a frame.

@@ -1,15 +1,13 @@
 //! Applies entries with the ledger's own rule, and records what each does to the balance.
 
 use rusqlite::{Connection, Result, params};
-use sinbrook_protocol::ledger::{
-    self, Applied, DocumentKey, DocumentRecord, Entry, Operation, Outcome, Reservation, Side, TrustlineState,
-};
+use sinbrook_protocol::ledger::{self, Applied, Entry, Operation, Outcome, Reservation, Side, TrustlineState};
 use sinbrook_protocol::{Amount, LinkId, Time, TrustlineId};
 use sinbrook_sqlite::row_store;
 use sinbrook_sqlite::sql::execute_statement;
 
 use super::item_buffer::ItemBuffer;
-use super::recorder::Recorder;
+use super::recorder::{DocumentFinder, Recorder};
 use crate::database::{Direction, EntryId, MovementKind};
 use crate::provisional::build_finalization;
 use crate::{DeferredError, ReportError};
@@ -19,9 +17,6 @@ const MAX_BUFFERED_ROWS: usize = 512;
 
 /// The same for a finished state, which is stored with its buffer.
 const MAX_STORED_ROWS: usize = 8;
-
-/// Finds an indexed document of the trustline.
-pub(crate) type DocumentFinder<'a> = &'a dyn Fn(&DocumentKey) -> Result<Option<DocumentRecord>, ReportError>;
 
 /// One trustline's log, as far as the books cover it.
 pub(crate) struct BookedLog<'a> {

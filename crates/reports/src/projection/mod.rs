@@ -18,12 +18,13 @@ use sinbrook_platform::files::{build_private_options, create_private_file};
 use sinbrook_protocol::ledger::{DocumentKey, Head, Operation, Side, TrustlineState};
 use sinbrook_protocol::{Digest, PublicKey, Time, TrustlineId, wire};
 use sinbrook_sqlite::checksums::{lacks_checksums, open_checked_database};
-use sinbrook_sqlite::row_store::{self, TABLE as ROW_TABLE, decode_column};
+use sinbrook_sqlite::row_store::{self, TABLE as ROW_TABLE};
 use sinbrook_sqlite::sql::{execute_statement, find_row, query_rows};
 
 pub(super) use self::booked_log::BookedLog;
 use self::old_feed::OldFeed;
 use super::database::{EntryId, FORMAT_VERSION, TABLES};
+use super::snapshot::read_state;
 use super::{LedgerReader, ReportError, Snapshot, Trustline};
 
 /// A transaction ends with the first trustline that takes it above this number of entries.
@@ -269,13 +270,6 @@ fn delete_rows(connection: &Connection, trustline: &Trustline) -> rusqlite::Resu
     }
     connection.execute("DELETE FROM notices WHERE link = ?", [link])?;
     row_store::delete_rows(connection, trustline.link)
-}
-
-/// Returns the state after the entries of `trustline` that the books cover.
-pub(super) fn read_state(connection: &Connection, trustline: &Trustline) -> Result<TrustlineState, ReportError> {
-    let sql = "SELECT state FROM states WHERE link = ?";
-    let state = find_row(connection, sql, [trustline.link.0], |row| Ok(decode_column(row.get_ref(0)?).ok()))?;
-    state.unwrap_or_else(|| Some(TrustlineState::new(trustline.id))).ok_or(ReportError::Diverged)
 }
 
 /// Books the new entries, adds those after `feed_head` to the feed, and returns the number booked. The hash chain shows

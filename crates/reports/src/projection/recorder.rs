@@ -10,12 +10,14 @@ use sinbrook_protocol::{Amount, TrustlineId};
 use sinbrook_sqlite::row_store;
 use sinbrook_sqlite::sql::{execute_statement, query_row};
 
-use super::booked_log::DocumentFinder;
 use super::item_buffer::ItemBuffer;
-use crate::DeferredError;
 use crate::database::{Direction, EntryId, HistoryEventKind, Item, ItemKind, MovementKind};
 use crate::notices::format_notice_number;
 use crate::period::MICROSECONDS_PER_MINUTE;
+use crate::{DeferredError, ReportError};
+
+/// Finds an indexed document of the trustline.
+pub(crate) type DocumentFinder<'a> = &'a dyn Fn(&DocumentKey) -> Result<Option<DocumentRecord>, ReportError>;
 
 /// The books' view of one entry.
 pub(super) struct Recorder<'a> {

@@ -8,10 +8,9 @@ use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord};
 use sinbrook_protocol::{LinkId, PublicKey, TrustlineId};
 
 use super::StoreError;
+use super::crash_recovery::recover_database;
 use super::legacy::has_legacy_data;
-use super::reader::open_read_only;
-use super::schema::{decode_record, get_entry_key, read_format};
-use super::transaction::recover_database;
+use super::schema::{decode_record, get_entry_key, open_read_only, read_format};
 
 /// Returns whether the ledger in `data_directory` belongs to the firm with `first_key`, or `None` if it has no entry.
 ///

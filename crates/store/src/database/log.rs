@@ -20,7 +20,7 @@ use sinbrook_protocol::{Digest, LinkId, wire};
 
 use super::StoreError;
 use super::paths::get_log_path;
-use super::schema::decode_bytes;
+use super::schema::{Salt, decode_bytes};
 use super::wal::{ignore_missing, preallocate_file};
 
 /// About 70 commits of an ordinary node.
@@ -28,9 +28,6 @@ const CAPACITY_BYTES: usize = 64 << 10;
 const LENGTH_BYTES: usize = 4;
 const CHECKSUM_BYTES: usize = 16;
 const HEADER_BYTES: usize = LENGTH_BYTES + CHECKSUM_BYTES;
-
-/// Random bytes that identify one state of one database.
-pub(super) type Salt = [u8; 16];
 
 /// The writer's end of the log.
 pub(super) struct Log {

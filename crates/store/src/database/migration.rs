@@ -23,8 +23,9 @@ use sinbrook_sqlite::row_store::TABLE as ROW_TABLE;
 
 use super::StoreError;
 use super::log::{read_log, read_record};
-use super::reader::open_read_only;
-use super::schema::{FORMAT_4_TABLES, decode_record, encode_identity, get_entry_key, get_namespace, read_salt};
+use super::schema::{
+    FORMAT_4_TABLES, decode_record, encode_identity, get_entry_key, get_namespace, open_read_only, read_salt,
+};
 use super::transaction::{apply_writes, dismiss_refusals, insert_spelling};
 
 /// A write in the lift log, with trustline records `T` and lift records `L`. The variants without content never occur.

@@ -1,6 +1,7 @@
 //! The ledger: an SQLite database with a small log in front of it. It has a single writer, the [`Store`], and any number
 //! of [`Reader`]s.
 
+mod crash_recovery;
 mod decisions;
 mod inspection;
 mod legacy;
@@ -18,12 +19,13 @@ mod writer;
 
 use std::path::PathBuf;
 
+pub use crash_recovery::copy_ledger;
 pub use inspection::{has_ledger, has_node_data, is_ledger_owner, verify_logs};
 pub(crate) use legacy::import_backup;
 pub use locator::list_seed_writes;
 pub use migration::check_conversion;
 pub(crate) use paths::get_wal_path;
-pub use reader::{Reader, copy_ledger};
+pub use reader::Reader;
 pub(crate) use schema::check_ledger;
 pub use schema::{FORMAT_VERSION, LEDGER_FILE_NAME};
 pub use writer::{Store, create_new_ledger, lock_directory};

@@ -9,7 +9,7 @@ use std::fs::File;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use rusqlite::{Connection, OpenFlags, Params, Row, params};
+use rusqlite::{Connection, Params, Row, params};
 use serde::de::DeserializeOwned;
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::{DocumentKey, DocumentKind, DocumentRecord, Position, Queue, Row as ItemRow, Side};
@@ -23,12 +23,11 @@ use sinbrook_protocol::{LinkId, Time};
 use sinbrook_sqlite::row_store;
 
 use super::StoreError;
-use super::log::{Overlay, Salt, open_log, read_log, sync_log};
+use super::log::{Overlay, open_log, sync_log};
 use super::schema::{
-    self, LEDGER_FILE_NAME, MAX_SEQUENCE, MIN_READABLE_FORMAT, RESTORED_MODE_KEY, decode_record, get_entry_key,
-    get_namespace,
+    self, MAX_SEQUENCE, MIN_READABLE_FORMAT, RESTORED_MODE_KEY, Salt, decode_record, get_entry_key, get_namespace,
+    open_read_only,
 };
-use super::transaction::recover_database;
 use super::wal::Wal;
 
 /// A read-only connection, which works beside a running node, in its process or in another, and never delays it.
@@ -319,36 +318,6 @@ impl StorageReader for Reader {
         let read_range = |overlay: &Overlay| self.query_entries(overlay, link, first_sequence..=MAX_SEQUENCE, limit);
         self.read_visible(read_range).unwrap_or_else(|error| stop_process(&error))
     }
-}
-
-/// Writes one moment of the ledger in `data_directory` to the empty or absent file `path`, as a database of the current
-/// format without auxiliary files.
-pub fn copy_ledger(data_directory: &Path, path: &Path) -> Result<(), StoreError> {
-    let (connection, _) = open_read_only(data_directory)?;
-    let log_bytes = read_log(data_directory)?;
-    connection.execute("VACUUM INTO CAST(? AS TEXT)", [path.as_os_str().as_encoded_bytes()])?;
-    let copy = Connection::open(path)?;
-    recover_database(&copy, schema::read_format(&copy, path)?, &log_bytes, Some(data_directory))?;
-    // The copy must have no commit that the original can still lose.
-    Wal::open(data_directory)?.iter().try_for_each(Wal::sync)?;
-    Ok(sync_log(data_directory)?)
-}
-
-/// Returns a connection to the ledger in `data_directory`, and its format version.
-pub(super) fn open_read_only(data_directory: &Path) -> Result<(Connection, i32), StoreError> {
-    let path = data_directory.join(LEDGER_FILE_NAME);
-    if !path.exists() {
-        return Err(StoreError::Missing(path));
-    }
-    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    let connection = Connection::open_with_flags(&path, flags)?;
-    connection.execute_batch("PRAGMA cache_size = -128")?;
-    schema::disable_replanning(&connection)?;
-    if schema::is_empty(&connection)? {
-        return Err(StoreError::Missing(path));
-    }
-    let format_version = schema::read_format(&connection, &path)?;
-    Ok((connection, format_version))
 }
 
 fn get_confirmed_count(record: Option<TrustlineRecord>) -> u64 {

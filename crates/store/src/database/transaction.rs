@@ -1,7 +1,5 @@
 //! Applies writes to the tables.
 
-use std::path::Path;
-
 use rusqlite::{Connection, params};
 use sinbrook_platform::random::generate_random_bytes;
 use sinbrook_protocol::ledger::{Document, DocumentKey, Operation};
@@ -11,15 +9,7 @@ use sinbrook_sqlite::row_store;
 use sinbrook_sqlite::sql::execute_statement;
 
 use super::StoreError;
-use super::decisions::merge_copy;
-use super::legacy::import_directory;
-use super::locator::import_copy;
-use super::log::{Overlay, Salt};
-use super::migration::{migrate_records, migrate_tables};
-use super::schema::{
-    FORMAT_VERSION, MAX_SEQUENCE, MIN_READABLE_FORMAT, RECORD_TABLE, RESTORED_MODE_KEY, encode_identity, get_entry_key,
-    get_namespace, read_salt,
-};
+use super::schema::{MAX_SEQUENCE, RESTORED_MODE_KEY, Salt, encode_identity, get_entry_key, get_namespace};
 
 /// Runs `change` in one transaction, which also replaces the salt. Returns the new salt.
 pub(super) fn run_transaction(
@@ -32,36 +22,6 @@ pub(super) fn run_transaction(
     execute_statement(connection, "UPDATE lift_log SET salt = ?", [salt])?;
     execute_statement(connection, "COMMIT", [])?;
     Ok(salt)
-}
-
-/// Applies the lift log `log_bytes` to a database of `format_version`, and converts it to the current format with
-/// the files of earlier releases in `data_directory`. Returns the new salt, which also voids any intact records beyond a damaged one.
-pub(super) fn recover_database(
-    connection: &Connection,
-    format_version: i32,
-    log_bytes: &[u8],
-    data_directory: Option<&Path>,
-) -> Result<Salt, StoreError> {
-    run_transaction(connection, || {
-        if format_version < 4 {
-            migrate_tables(connection)?;
-        }
-        if format_version < MIN_READABLE_FORMAT {
-            connection.execute_batch(RECORD_TABLE)?;
-            migrate_records(connection, format_version, log_bytes)?;
-        } else {
-            let mut overlay = Overlay::new(read_salt(connection)?);
-            overlay.read_records(log_bytes)?;
-            apply_writes(connection, overlay.into_writes())?;
-        }
-        if format_version < FORMAT_VERSION {
-            connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
-        }
-        let Some(data_directory) = data_directory else { return Ok(()) };
-        import_directory(connection, data_directory)?;
-        merge_copy(connection, data_directory)?;
-        import_copy(connection, data_directory)
-    })
 }
 
 /// Applies `writes` in order, within the caller's transaction.

@@ -11,10 +11,11 @@ use sinbrook_protocol::recovery::LOCATOR_KEY;
 use sinbrook_protocol::storage::{StorageReader, StoredState, Write, WriteBatch};
 use tempfile::NamedTempFile;
 
+use super::crash_recovery::recover_database;
 use super::log::{Log, read_log};
 use super::paths::{check_link, sync_database_directory};
 use super::schema::{self, FORMAT_VERSION, LEDGER_FILE_NAME};
-use super::transaction::{apply_writes, recover_database, run_transaction};
+use super::transaction::{apply_writes, run_transaction};
 use super::wal::Wal;
 use super::{Reader, StoreError, decisions, legacy, locator};
 
