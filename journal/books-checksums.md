@@ -13,7 +13,7 @@ SQLite has no checksums. One inverted bit gave a wrong remainder with status 200
 | SQLite's `cksumvfs`, or SQLCipher | The first is not in the bundled build. The second needs OpenSSL |
 | A VFS that keeps a CRC-32 in the reserved bytes of each page | **Chosen.** It covers every table and index on every read |
 
-The VFS is the first `unsafe` code outside tests: three callbacks around those of the `unix` VFS. The checksum includes the page's offset.
+The VFS is the first `unsafe` code outside tests: three callbacks around those of the default VFS. The checksum includes the page's offset.
 SQLite reads parts of overflow pages directly, so the VFS reads and checks the whole page for those.
 
 ## The WAL
@@ -36,3 +36,22 @@ A page of the main file that keeps an earlier valid content is not found, unless
 SQLite skips the recovery of a WAL while another process has the database open, so a restarted node had no checksums of its pages,
 and rebuilt intact books. Trusting those pages would hide damage. Deleting the `-shm` file forces the recovery, but lets the other process
 checkpoint from an outdated index. The node now verifies SQLite's cumulative checksums itself when it opens the WAL.
+
+## Why the VFS stays
+A review proposed to delete it, as unsafe and Unix only, and to compare the books with the ledger each night. That gives wrong
+exports until the night, and a firm books an export at once. So we looked for a safe replacement that finds damage before an answer.
+
+The figures are CPU times of a release build with 200,000 invoices, in three runs on a busy machine. A page of invoices takes
+1.8 to 2.0 ms with the VFS, and an export without rows 1.4 ms. The files have 31 to 54 MB.
+
+| Option | Cost | What it misses |
+|---|---|---|
+| Replay the ledger for each export and statement | 1,270 to 1,350 ms each, growing with history | Wrong lists, and a wrong feed, from which programs book |
+| A CRC of the whole files after each query, and around each checkpoint | 15 to 39 ms each, growing with history. It must track the WAL's frames too | Damage while the node is down after a crash, unless it then rebuilds |
+| Books in memory | Memory grows with history, and each start replays the ledger | The feed's order, unless a second file keeps it |
+| Checksums inside the WAL's pages, zeroed on each read. It would delete the table in memory | Not built | An old frame in place of a lost write, and the WAL of an earlier release |
+| SQLCipher | OpenSSL on every target, and under the ledger too | Nothing |
+
+Only a check at each read of a page costs as much as the query. The Unix part was three details: the base's name, the type of a
+path, and the WAL's inode. With those replaced, the test under Wine overwrites both files of a running node and gets the same statement.
+Windows deletes no open database, so a query closes its connection before it discards the books.
