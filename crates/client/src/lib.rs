@@ -103,6 +103,11 @@ impl Client {
         Ok(Self::new(&config.get_api_url(), &config.api_token))
     }
 
+    /// Returns the URL of the API, without a slash at its end.
+    pub fn get_url(&self) -> &str {
+        &self.url
+    }
+
     /// Sends a `GET` request with `query`, which it escapes, and parses the response.
     pub fn get<T: DeserializeOwned>(&self, path: &str, query: &[(&str, &str)]) -> Result<T, ClientError> {
         parse_body(self.get_stream(path, query)?)

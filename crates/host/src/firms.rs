@@ -116,10 +116,8 @@ pub fn import_firm(
 }
 
 fn create_setup_link(directory: &HostDirectory, id: &str, data_directory: &Path) -> anyhow::Result<String> {
-    Ok(sinbrook_client::format_page_link(
-        &directory.settings.format_url(Some(id)),
-        &Config::load(data_directory)?.api_token,
-    ))
+    let fragment = sinbrook_service::logins::create_owner_link(data_directory)?.link_fragment.unwrap_or_default();
+    Ok(format!("{}/{fragment}", directory.settings.format_url(Some(id))))
 }
 
 /// Makes the staging directory the firm `id`, and starts it.

@@ -72,6 +72,7 @@ impl Service {
             local_settings.invitations.retain(|_, record| {
                 record.state != InvitationState::Open || Some(record.created_at) > confirmed_restore
             });
+            local_settings.credentials.retain(|_, credential| Some(credential.issued_at) > confirmed_restore);
             local_settings
                 .default_set_off
                 .to_settings()

@@ -3,6 +3,7 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use sinbrook_engine::event_loop::authors::keep_author;
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_formats::import::{ConfirmedLayouts, FormatOptions, ParsedFile, RowError};
 use sinbrook_protocol::node::DocumentState;
@@ -87,7 +88,7 @@ impl Service {
             let results = results.into_iter().map(convert_result);
             service.run_file_task(move || plan.into_reports(&Vec::from_iter(results))).await
         };
-        tokio::spawn(post_plan).await.map_err(ServiceError::internal)?
+        tokio::spawn(keep_author(post_plan)).await.map_err(ServiceError::internal)?
     }
 
     async fn read_import_context(self: &Arc<Self>, options: &ImportOptions) -> Result<ImportContext, ServiceError> {

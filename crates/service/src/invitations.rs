@@ -69,7 +69,7 @@ pub struct InvitationFilter {
     #[serde(default)]
     #[param(value_type = Option<String>, required = false)]
     pub search: Search,
-    /// Includes the string of each open invitation. The read-only token cannot ask for it.
+    /// Includes the string of each open invitation. Only an owner can ask for it.
     #[serde(default)]
     pub include_text: bool,
 }

@@ -51,6 +51,7 @@ impl Service {
             {
                 // A request with the old token that is still in progress must not add an invitation, or get the new key.
                 writer.close();
+                self.authenticator.revoke_all();
                 self.must_restart.send_replace(true);
             }
             result.map_err(|error| match error {
@@ -59,11 +60,6 @@ impl Service {
             })
         };
         local_settings.run_exclusively(replace_key).await
-    }
-
-    /// Returns whether the node has replaced its tokens, and is about to restart.
-    pub fn has_replaced_tokens(&self) -> bool {
-        *self.must_restart.borrow()
     }
 
     /// Returns once the node must stop, and start again with the files of its data directory.

@@ -12,6 +12,7 @@
 mod account_codes;
 mod accounts;
 mod addresses;
+pub mod audit;
 mod backups;
 mod bank;
 mod books;
@@ -28,10 +29,12 @@ mod invitations;
 mod issuing;
 mod keys;
 mod links;
+pub mod logins;
 mod outbox;
 pub mod own_key;
 mod own_side;
 mod page;
+pub mod profile;
 mod receipt;
 pub mod recover;
 pub mod recovery;
@@ -109,6 +112,7 @@ pub struct Service {
     /// The state of the daily backups, if the node writes them.
     backup_status: watch::Sender<Option<BackupStatus>>,
     must_restart: watch::Sender<bool>,
+    authenticator: logins::Authenticator,
     plan_lock: Arc<Mutex<()>>,
     blocking_tasks: Arc<Semaphore>,
     /// Only a directory of an earlier release has them.
@@ -147,6 +151,7 @@ impl Service {
             clearing,
             backup_status: watch::Sender::new(None),
             must_restart: watch::Sender::new(false),
+            authenticator: logins::Authenticator::default(),
             plan_lock: Arc::default(),
             waiting_credits: OnceLock::new(),
             blocking_tasks: Arc::new(Semaphore::new(MAX_BLOCKING_TASKS.min(get_file_task_count() / 2))),

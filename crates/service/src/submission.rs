@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sinbrook_client::api::Receipt;
+use sinbrook_engine::event_loop::authors::keep_author;
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::ledger::{Document, DocumentKind, Submission};
 use sinbrook_protocol::node::{DocumentState, SubmitError};
@@ -107,10 +108,10 @@ impl Service {
                 drop(sender);
                 chunk
             };
-            tasks.push(tokio::spawn(async move {
+            tasks.push(tokio::spawn(keep_author(async move {
                 let receipts = service.submit_documents(take_chunk).await;
                 Vec::from_iter(receipts.into_iter().map(|receipt| Ok(receipt?.get_document_state())))
-            }));
+            })));
             is_submitted.await.ok();
             if documents.peek().is_some() {
                 // Effects that await a commit take 2 KB for each document, so the disk sets the pace too.

@@ -5,7 +5,7 @@ use clap::builder::StyledStr;
 
 /// Each heading with the names of its commands.
 const GROUPS: [(&str, &str); 10] = [
-    ("Run a node", "init run page status attention"),
+    ("Run a node", "init run page login audit status attention"),
     ("Connect firms", "invite accept invitations revoke accounts addresses dial connections"),
     ("Trustlines", "trustlines trustline limit account close reopen write-off"),
     ("Invoices", "source import exclude invoice credit-note approve dispute release outbox withdraw refusals dismiss"),

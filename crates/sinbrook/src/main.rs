@@ -17,6 +17,7 @@ mod invitations;
 mod keys;
 mod listing;
 mod log_writer;
+mod logins;
 mod page;
 mod payments;
 mod recovery;
@@ -94,6 +95,8 @@ enum Command {
     Keys(keys::Command),
     #[command(flatten)]
     Recovery(recovery::Command),
+    #[command(flatten)]
+    Logins(logins::Command),
     /// Print the OpenAPI document of the HTTP API
     Openapi,
     /// Print a shell completion script
@@ -126,6 +129,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Control(command) => control::run_command(command),
         Command::Documents(command) => documents::run_command(command),
         Command::Payments(command) => payments::run_command(command),
+        Command::Logins(command) => logins::run_command(command),
         Command::Keys(command) => keys::run_command(command),
         Command::Recovery(command) => recovery::run_command(command),
         Command::Backup(command) => backup::run_command(command),

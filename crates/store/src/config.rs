@@ -140,6 +140,17 @@ impl Config {
         Ok(write_private_file(data_directory, CONFIG_FILE_NAME, &self.to_toml())?)
     }
 
+    /// Writes what peers see of the firm to the `config.toml` of `data_directory`, which keeps its other lines.
+    pub fn save_profile(&self, data_directory: &Path) -> Result<(), ConfigError> {
+        let mut document = Self::read_document(data_directory)?;
+        let values =
+            [Some(&self.name), Some(&self.currency), self.registration_number.as_ref(), self.postal_address.as_ref()];
+        for (key, value) in ["name", "currency", "registration_number", "postal_address"].into_iter().zip(values) {
+            document[key] = value.map_or(toml_edit::Item::None, toml_edit::value);
+        }
+        Ok(write_private_file(data_directory, CONFIG_FILE_NAME, &document.to_string())?)
+    }
+
     /// Returns the text of `config.toml`.
     pub(crate) fn to_toml(&self) -> String {
         toml::to_string(self).expect("the settings are strings and booleans")

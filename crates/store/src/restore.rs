@@ -204,8 +204,8 @@ fn has_replaced_key(identity: &Identity, key: PublicKey) -> bool {
 
 /// Checks the database at `path`, and returns the files that it has by name. Those of earlier releases become records.
 ///
-/// An invitation that was unused at the backup may have been used or revoked since, and an acceptance may have ended. So
-/// only the recovery record brings them back.
+/// An invitation that was unused at the backup may have been used or revoked since, an acceptance may have ended, and a
+/// login may have been revoked. So only the recovery record brings them back.
 fn extract_files(path: &Path) -> Result<BTreeMap<String, String>, StoreError> {
     let connection = Connection::open(path)?;
     database::check_ledger(&connection, path)?;
@@ -220,6 +220,7 @@ fn extract_files(path: &Path) -> Result<BTreeMap<String, String>, StoreError> {
     connection.execute_batch(
         "DROP TABLE files;
          DELETE FROM records WHERE value IS NOT NULL AND (key GLOB 'settings/contacts/acceptances/*'
+             OR key GLOB 'settings/contacts/logins/*' OR key GLOB 'settings/contacts/credentials/*'
              OR (key GLOB 'settings/contacts/invitations/*'
                  AND coalesce(CAST(value AS TEXT) ->> '$.state.accepted', CAST(value AS TEXT) ->> 'accepted_by') IS NULL));
          COMMIT",

@@ -7,9 +7,11 @@ use std::time::{Duration, Instant};
 use mio::Waker;
 use sinbrook_protocol::ledger::{Document, KeyPolicy, Submission};
 use sinbrook_protocol::node::{DocumentState, DuplicateProof, InstanceId, SubmitError};
+use sinbrook_protocol::storage::Record;
 use sinbrook_protocol::{LinkId, Node, PublicKey, Time, TrustlineId};
 use tokio::sync::{oneshot, watch};
 
+use super::authors::{get_author, record_author};
 use super::{Clock, Command, CommitSignals, Engine, ThreadPriority, Timing};
 use crate::settings_store::SettingsStore;
 use crate::transport::{Call, Connection, DialTarget, ForwardError};
@@ -58,6 +60,11 @@ impl EngineHandle {
         self.call_before_barrier(false, |engine| change(&mut engine.node)).await;
     }
 
+    /// Stores `record` no later than any change that is requested after this call, and before the next read returns.
+    pub fn write_ahead(&self, record: Record) {
+        self.send_command(|engine| engine.node.write_visible_record(record));
+    }
+
     /// Returns once the connected holders have the durable settings and outbox, or after [`DECISION_TIMEOUT`].
     pub async fn store_decisions(&self) {
         self.upload_record(false, DECISION_TIMEOUT).await;
@@ -100,7 +107,7 @@ impl EngineHandle {
         &self,
         build: impl FnOnce(&Node) -> Vec<Result<(LinkId, D), E>> + Send + 'static,
     ) -> (Vec<Result<DocumentState, E>>, Option<Timing>) {
-        let submitted_at = Instant::now();
+        let (submitted_at, author) = (Instant::now(), get_author());
         let _boost = self.priority.get().map(ThreadPriority::start_boost);
         let (check_sender, checks) = oneshot::channel::<Vec<_>>();
         let (result_sender, results) = oneshot::channel();
@@ -112,7 +119,9 @@ impl EngineHandle {
             let origin = if let [(link, _)] = documents[..] { Some((link, submitted_at)) } else { None };
             let requests = engine.requests.add_submission(documents.len(), origin, result_sender);
             for (request, (link, document)) in requests.zip(documents) {
-                engine.node.submit_document(now, request, link, document);
+                let submission: Submission = document.into();
+                author.iter().for_each(|author| record_author(&mut engine.node, author, link, &submission.document));
+                engine.node.submit_document(now, request, link, submission);
             }
         });
         // Waiting for the later message first saves a wakeup.

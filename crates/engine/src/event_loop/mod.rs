@@ -5,6 +5,7 @@
 //! reaches the engine through an [`EngineHandle`], so neither delays a frame. A node with many links also has a
 //! storage thread and worker threads.
 
+pub mod authors;
 mod clock;
 mod commits;
 mod dial_state;

@@ -1,61 +1,89 @@
-//! Bearer tokens.
+//! Admits a request by its bearer token and the role of its route.
 
-use axum::extract::{Request, State};
+use std::sync::Arc;
+
+use axum::extract::{FromRequestParts, MatchedPath, Request, State};
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use serde::Serialize;
-use sinbrook_store::config::Config;
-use subtle::ConstantTimeEq;
+use sinbrook_service::Service;
+use sinbrook_service::logins::{Caller, build_token_error};
+use sinbrook_store::local_settings::Role;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{ApiError, AppState, Json};
+use super::roles::{OWNER_PARAMETERS, find_required_role};
+use super::{ApiError, AppState, Json, Query};
 
-/// What a token allows.
-#[derive(Clone, Copy)]
-pub(super) enum Access {
-    Full,
-    ReadOnly,
+/// The sender of an admitted request.
+#[derive(Clone)]
+pub(super) struct Access {
+    pub caller: Caller,
+    token: Arc<str>,
+    service: Arc<Service>,
 }
 
-/// Returns what the token in `headers` allows, or `None` if it is missing or wrong.
-pub(super) fn find_access(config: &Config, headers: &HeaderMap) -> Option<Access> {
+impl Access {
+    /// Fails if the caller has lost its token or role since the start of the request.
+    pub fn check_caller(&self) -> Result<(), ApiError> {
+        let caller = self.service.find_caller(&self.token).filter(|caller| caller.role >= self.caller.role);
+        caller.map(drop).ok_or_else(|| build_token_error().into())
+    }
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Access {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        parts.extensions.get().cloned().ok_or_else(|| build_token_error().into())
+    }
+}
+
+/// Returns the bearer token in `headers`.
+pub(super) fn find_token(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    let is_token = |expected: &str| token.trim().as_bytes().ct_eq(expected.as_bytes()).into();
-    [(&config.api_token, Access::Full), (&config.read_only_api_token, Access::ReadOnly)]
-        .into_iter()
-        .find_map(|(expected, access)| (scheme.eq_ignore_ascii_case("Bearer") && is_token(expected)).then_some(access))
+    scheme.eq_ignore_ascii_case("Bearer").then(|| token.trim())
 }
 
-/// Admits `api_token` for every request, and `read_only_api_token` for those that change nothing.
-pub(super) async fn check_token(
+/// Admits a request whose caller has the role of its route and of its parameters.
+pub(super) async fn check_access(
     State(state): State<AppState>,
-    request: Request,
+    path: MatchedPath,
+    Query(parameters): Query<Vec<(String, String)>>,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    match find_access(state.service.get_config(), request.headers()) {
-        None => {
-            let message = "send the header `Authorization: Bearer TOKEN` with the api_token from config.toml";
-            Err(ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", message))
-        }
-        Some(Access::ReadOnly) if !request.method().is_safe() => {
-            let message = format!("the read-only token does not allow {}", request.method());
-            Err(ApiError::new(StatusCode::FORBIDDEN, "read_only", message))
-        }
-        Some(_) => {
-            state.limits.check_tokens()?;
-            Ok(next.run(request).await)
-        }
+    let token: Arc<str> = find_token(request.headers()).ok_or_else(build_token_error)?.into();
+    let (caller, method, path) =
+        (state.service.authenticate_token(&token).await?, request.method().clone(), path.as_str());
+    let refuse_route = || ApiError::new(StatusCode::FORBIDDEN, "forbidden", format!("no role allows {method} {path}"));
+    caller
+        .require_role(find_required_role(&method, path).ok_or_else(refuse_route)?, format_args!("{method} {path}"))?;
+    for (name, _) in parameters.iter().filter(|(name, value)| OWNER_PARAMETERS.contains(&&**name) && value != "false") {
+        caller.require_role(Role::Owner, name)?;
     }
+    let access = Access { caller, token, service: state.service };
+    request.extensions_mut().insert(access.clone());
+    let response = next.run(request).await;
+    // A request for changes can wait for a long time.
+    if method.is_safe() { access.check_caller().map(|()| response) } else { Ok(response) }
 }
 
 /// What the request's token allows.
 #[derive(Serialize, ToSchema)]
 struct TokenAccess {
-    /// The token allows only `GET`.
+    /// The name of its login, or its key in `config.toml`.
+    name: String,
+    role: Role,
+    /// The role is `read_only`.
     read_only: bool,
+    /// The token comes from a sign-in with a password.
+    is_session: bool,
+    /// The URL of a hosted firm's page and API.
+    public_url: Option<String>,
 }
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
@@ -64,6 +92,9 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 
 /// Show what the token allows
 #[utoipa::path(get, path = "/v1/access", tag = "node", responses((status = 200, body = TokenAccess)))]
-async fn get_access(State(state): State<AppState>, headers: HeaderMap) -> Json<TokenAccess> {
-    Json(TokenAccess { read_only: !matches!(find_access(state.service.get_config(), &headers), Some(Access::Full)) })
+async fn get_access(State(state): State<AppState>, access: Access) -> Json<TokenAccess> {
+    let (Caller { name, role, session_id, .. }, public_url) =
+        (access.caller, state.host.map(|host| host.public_url.to_string()));
+    let (read_only, is_session) = (role == Role::ReadOnly, session_id.is_some());
+    Json(TokenAccess { name: name.to_string(), role, read_only, is_session, public_url })
 }

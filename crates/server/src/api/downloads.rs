@@ -5,7 +5,7 @@ use std::io::{self, Seek};
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, HeaderName, Method, header};
+use axum::http::{HeaderName, Method, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -18,12 +18,13 @@ use sinbrook_service::signed_total::SignedTotal;
 use sinbrook_service::{
     CHUNK_BYTES, Download, DownloadFile, ExportQuery, ProvisionalQuery, StaleQuery, StatementQuery,
 };
+use sinbrook_store::local_settings::Role;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::io::ReaderStream;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::auth::{Access, find_access};
+use super::auth::Access;
 use super::{ApiError, AppState, Query};
 
 /// A statement has only inline styles, so a browser may refuse everything else.
@@ -101,7 +102,7 @@ async fn get_signed_total(
 
 /// Get the notices of a period as payments against a clearing account, for an accounting system
 ///
-/// A `GET` with the full token is recorded under the number in the header `Sinbrook-Export-Number`, which an import can
+/// A `GET` by a clerk or an owner is recorded under the number in the header `Sinbrook-Export-Number`, which an import can
 /// attest as booked. A set-off of an exported period that arrives later is in the next period's export.
 #[utoipa::path(get, path = "/v1/notices/export", tag = "books",
     params(ExportOptions, ExportQuery, Period, ProvisionalQuery, StaleQuery), responses(
@@ -111,14 +112,13 @@ async fn get_signed_total(
 async fn export_notices(
     State(state): State<AppState>,
     method: Method,
-    headers: HeaderMap,
+    access: Access,
     Query(options): Query<ExportOptions>,
     Query(query): Query<ExportQuery>,
     (Query(period), Query(provisional), Query(stale)): (Query<Period>, Query<ProvisionalQuery>, Query<StaleQuery>),
 ) -> Result<Response, ApiError> {
     // An auditor's copy, or a request without a body, does not reach the accounting system.
-    let is_recorded =
-        method == Method::GET && matches!(find_access(state.service.get_config(), &headers), Some(Access::Full));
+    let is_recorded = method == Method::GET && access.caller.role > Role::ReadOnly;
     let download = Download::plan_accounting_export(options, query, (period, provisional, stale), is_recorded)?;
     send_download(state, download).await
 }

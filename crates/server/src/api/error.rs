@@ -51,6 +51,9 @@ impl From<ServiceError> for ApiError {
         use ErrorCode::*;
         let status = match error.code {
             BadRequest => StatusCode::BAD_REQUEST,
+            Unauthorized => StatusCode::UNAUTHORIZED,
+            Forbidden | ReadOnly => StatusCode::FORBIDDEN,
+            TooManyAttempts => StatusCode::TOO_MANY_REQUESTS,
             NotFound => StatusCode::NOT_FOUND,
             AlreadySent | Conflict | HoldEnded | NeedsConfirmation | NotFinal | PossibleDuplicate
             | UnexportedSetOffs => StatusCode::CONFLICT,

@@ -1,7 +1,7 @@
 //! The routes that make, preview and accept invitations.
 
 use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::StatusCode;
 use serde::Deserialize;
 use sinbrook_client::api::{Batch, ErrorBody};
 use sinbrook_reports::Page;
@@ -13,7 +13,6 @@ use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::auth::{Access, find_access};
 use super::imports::PreviewQuery;
 use super::{ApiError, AppState, Json, JsonResult, Path, Query, RawBody, ServiceState};
 
@@ -51,12 +50,7 @@ async fn list_invitations(
     State(service): ServiceState,
     Query(page): Query<PageQuery>,
     Query(filter): Query<InvitationFilter>,
-    headers: HeaderMap,
 ) -> JsonResult<Page<InvitationItem>> {
-    if filter.include_text && !matches!(find_access(service.get_config(), &headers), Some(Access::Full)) {
-        let message = "the read-only token does not allow include_text";
-        return Err(ApiError::new(StatusCode::FORBIDDEN, "read_only", message));
-    }
     Ok(Json(service.list_invitations(filter, page).await?))
 }
 

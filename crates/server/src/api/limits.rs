@@ -11,11 +11,11 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use sinbrook_platform::descriptors::get_file_task_count;
-use sinbrook_service::Service;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::ApiError;
+use super::auth::Access;
 
 /// The most that the bodies of all requests in progress may take beyond [`FREE_BODY_BYTES`] each.
 const SHARED_BODY_BYTES: usize = 96 << 20;
@@ -34,22 +34,13 @@ const MAX_DOWNLOADS: usize = 4;
 pub(super) struct Limits {
     body_bytes: Arc<Semaphore>,
     downloads: Arc<Semaphore>,
-    service: Arc<Service>,
 }
 
 impl Limits {
-    pub fn new(service: Arc<Service>) -> Self {
+    pub fn new() -> Self {
         let counts = [SHARED_BODY_BYTES, MAX_DOWNLOADS.min(get_file_task_count() / 2)];
         let [body_bytes, downloads] = counts.map(|count| Arc::new(Semaphore::new(count)));
-        Self { body_bytes, downloads, service }
-    }
-
-    /// Fails once the node has replaced its tokens, also for a request whose body is still arriving.
-    pub fn check_tokens(&self) -> Result<(), ApiError> {
-        match self.service.has_replaced_tokens() {
-            true => Err(ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", "the API tokens have been replaced")),
-            false => Ok(()),
-        }
+        Self { body_bytes, downloads }
     }
 
     /// Waits for the turn of a download, which lasts until the permit is dropped.
@@ -72,6 +63,7 @@ struct BodyAccount {
 struct BodyReader {
     chunks: BodyDataStream,
     limits: Limits,
+    access: Access,
     account: Arc<Mutex<BodyAccount>>,
     byte_count: usize,
     deadline: Instant,
@@ -83,7 +75,7 @@ impl BodyReader {
             let message = format!("the body stalled for {} s", STALL_TIMEOUT.as_secs());
             return Err(self.record_error(ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)));
         };
-        self.limits.check_tokens().map_err(|error| self.record_error(error))?;
+        self.access.check_caller().map_err(|error| self.record_error(error))?;
         let Some(chunk) = chunk.transpose().map_err(io::Error::other)? else { return Ok(None) };
         let extension = Duration::from_secs_f64(chunk.len() as f64 / MIN_BYTES_PER_SECOND);
         self.deadline = (self.deadline + extension).min(Instant::now() + STALL_TIMEOUT);
@@ -107,15 +99,15 @@ impl BodyReader {
     }
 }
 
-/// Refuses a request whose body stalls, or exceeds what the other requests in progress leave.
-pub(super) async fn limit_body(State(limits): State<Limits>, request: Request, next: Next) -> Response {
+/// Refuses a request whose body stalls, outlasts its token, or exceeds what the other requests in progress leave.
+pub(super) async fn limit_body(State(limits): State<Limits>, access: Access, request: Request, next: Next) -> Response {
     if request.body().is_end_stream() {
         return next.run(request).await;
     }
     let account = Arc::new(Mutex::new(BodyAccount::default()));
     let request = request.map(|body| {
         let (chunks, deadline) = (body.into_data_stream(), Instant::now() + STALL_TIMEOUT);
-        let reader = BodyReader { chunks, limits, account: account.clone(), byte_count: 0, deadline };
+        let reader = BodyReader { chunks, limits, access, account: account.clone(), byte_count: 0, deadline };
         Body::from_stream(stream::try_unfold(reader, async |mut reader| {
             io::Result::Ok(reader.read_chunk().await?.map(|chunk| (chunk, reader)))
         }))

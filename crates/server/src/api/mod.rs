@@ -1,5 +1,6 @@
 //! The HTTP API. Each route module registers its handlers once, which also describes them in OpenAPI.
 
+mod audit;
 mod auth;
 mod batch;
 mod clearing;
@@ -12,13 +13,17 @@ mod imports;
 mod invitations;
 mod limits;
 mod lists;
+mod logins;
 mod metrics;
 mod node;
 pub mod openapi;
 mod parameters;
 mod peers;
 mod responses;
+mod roles;
 mod server;
+mod sessions;
+mod setup;
 mod transfers;
 mod trustlines;
 mod web;
@@ -57,7 +62,7 @@ pub struct AppState {
 
 impl AppState {
     pub(crate) fn new(service: Arc<Service>) -> Self {
-        Self { limits: limits::Limits::new(service.clone()), service, host: None }
+        Self { limits: limits::Limits::new(), service, host: None }
     }
 }
 
@@ -67,8 +72,9 @@ impl FromRef<AppState> for Arc<Service> {
     }
 }
 
-/// The modules whose routes need a token.
+/// The modules whose routes need a token, and a line in [`roles`].
 const PROTECTED_MODULES: &[BuildRouter] = &[
+    audit::build_router,
     auth::build_router,
     clearing::build_router,
     documents::build_router,
@@ -76,15 +82,24 @@ const PROTECTED_MODULES: &[BuildRouter] = &[
     imports::build_router,
     invitations::build_router,
     lists::build_router,
+    logins::build_router,
     metrics::build_router,
     node::build_router,
     peers::build_router,
+    sessions::build_router,
+    setup::build_router,
     transfers::build_router,
     trustlines::build_router,
 ];
 
 /// The modules whose routes show nothing about the firm.
-const PUBLIC_MODULES: &[BuildRouter] = &[openapi::build_router, node::build_health_router, web::build_router];
+const PUBLIC_MODULES: &[BuildRouter] = &[
+    openapi::build_router,
+    node::build_health_router,
+    sessions::build_public_router,
+    setup::build_public_router,
+    web::build_router,
+];
 
 /// Returns the routes of `modules`. It drops each module's description at once, because together they would leave the
 /// heap a megabyte larger for good.
@@ -94,8 +109,9 @@ fn merge_routes(modules: &[BuildRouter]) -> Router<AppState> {
 
 /// Returns the whole API.
 fn build_application(state: AppState, running: completion::RunningRequests) -> Router {
-    let token_layer = axum::middleware::from_fn_with_state(state.clone(), auth::check_token);
+    let token_layer = axum::middleware::from_fn_with_state(state.clone(), auth::check_access);
     merge_routes(PROTECTED_MODULES)
+        .route_layer(axum::middleware::from_fn_with_state(state.clone(), audit::record_change))
         .route_layer(axum::middleware::from_fn_with_state(state.limits.clone(), limits::limit_body))
         .route_layer(axum::middleware::from_fn_with_state(Default::default(), responses::limit_response))
         .route_layer(axum::middleware::from_fn_with_state(running, completion::complete_request))

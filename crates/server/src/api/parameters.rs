@@ -13,18 +13,30 @@ use super::{ApiError, Query};
 /// The parameter of earlier releases that the imports still answer, and no longer describe.
 const REMOVED_NAME: &str = "settle";
 
-/// The names of the query parameters that the OpenAPI document has, by path and lowercase method.
-static PARAMETER_NAMES: LazyLock<BTreeMap<(String, String), BTreeSet<String>>> = LazyLock::new(|| {
-    let (document, mut names) = (build_document(), BTreeMap::new());
+/// What the OpenAPI document says about a route.
+pub(super) struct Operation {
+    pub summary: String,
+    query_names: BTreeSet<String>,
+}
+
+/// The operations by method and path, as in `POST /v1/invoices`.
+static OPERATIONS: LazyLock<BTreeMap<String, Operation>> = LazyLock::new(|| {
+    let (document, mut result) = (build_document(), BTreeMap::new());
     for (path, operations) in document["paths"].as_object().into_iter().flatten() {
         for (method, operation) in operations.as_object().into_iter().flatten() {
             let parameters = operation["parameters"].as_array().into_iter().flatten();
-            let query_names = parameters.filter(|item| item["in"] == "query").filter_map(|item| item["name"].as_str());
-            names.insert((path.clone(), method.clone()), query_names.map(String::from).collect());
+            let names = parameters.filter(|item| item["in"] == "query").filter_map(|item| item["name"].as_str());
+            let summary = operation["summary"].as_str().unwrap_or_default().into();
+            let route = format!("{} {path}", method.to_uppercase());
+            result.insert(route, Operation { summary, query_names: names.map(String::from).collect() });
         }
     }
-    names
+    result
 });
+
+pub(super) fn find_operation(route: &str) -> Option<&'static Operation> {
+    OPERATIONS.get(route)
+}
 
 pub(super) async fn check_parameters(
     path: MatchedPath,
@@ -34,7 +46,8 @@ pub(super) async fn check_parameters(
 ) -> Result<Response, ApiError> {
     if !request.method().is_safe()
         && !parameters.is_empty()
-        && let Some(names) = PARAMETER_NAMES.get(&(path.as_str().into(), request.method().as_str().to_lowercase()))
+        && let Some(Operation { query_names: names, .. }) =
+            find_operation(&format!("{} {}", request.method(), path.as_str()))
         && let Some((name, _)) = parameters.iter().find(|(name, _)| name != REMOVED_NAME && !names.contains(name))
     {
         return Err(ApiError::bad_request(format!(

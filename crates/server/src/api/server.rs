@@ -22,13 +22,13 @@ use hyper_util::service::TowerToHyperService;
 use sinbrook_engine::listener::{accept_connections, admit_connections};
 use sinbrook_engine::peer::configure_stream;
 use sinbrook_platform::descriptors::{RawSocket, SocketKind, check_descriptor, get_file_limit};
-use sinbrook_store::config::Config;
+use sinbrook_service::Service as FirmService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout;
 
-use super::auth::find_access;
+use super::auth::find_token;
 use super::completion::RunningRequests;
 use super::{ApiError, AppState, build_application};
 use crate::hosted::PassedClient;
@@ -46,7 +46,7 @@ const REQUEST_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// What answers the requests of one connection.
 struct Responder {
     application: TowerToHyperService<Router>,
-    config: Arc<Config>,
+    service: Arc<FirmService>,
     client_address: SocketAddr,
     /// The host has ended TLS for this connection.
     is_https: bool,
@@ -63,13 +63,13 @@ pub(crate) async fn serve_api(
     state: AppState,
     stop_signal: impl Future<Output = ()>,
 ) {
-    let (config, running) = (state.service.get_config().clone(), RunningRequests::new());
+    let (service, running) = (state.service.clone(), RunningRequests::new());
     let application = TowerToHyperService::new(build_application(state, running.clone()));
     let connections = GracefulShutdown::new();
     let build_responder = |stream: &dyn RawSocket, client_address, is_https| {
-        let (application, config) = (application.clone(), config.clone());
+        let (application, service) = (application.clone(), service.clone());
         let refusal = describe_refusal(stream, connections.count());
-        Arc::new(Responder { application, config, client_address, is_https, refusal, admission: Notify::new() })
+        Arc::new(Responder { application, service, client_address, is_https, refusal, admission: Notify::new() })
     };
     let admit = |stream: TcpStream, address| {
         let (responder, shutdown) = (build_responder(&stream, address, false), connections.watcher());
@@ -140,7 +140,8 @@ async fn admit_connection(
 impl Responder {
     async fn answer_request(self: Arc<Self>, mut request: Request<Incoming>) -> Result<Response, Infallible> {
         request.extensions_mut().insert(ConnectInfo(self.client_address));
-        let mut response = if find_access(&self.config, request.headers()).is_none() {
+        let mut response = if find_token(request.headers()).and_then(|token| self.service.find_caller(token)).is_none()
+        {
             self.application.call(request).await?
         } else if let Some(message) = &self.refusal {
             ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "too_many_connections", message).into_response()

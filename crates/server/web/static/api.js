@@ -17,7 +17,10 @@ const UNKNOWN_OUTCOME = `${NO_ANSWER} It may have received this; sending it agai
 
 const KEY_REPLACEMENT_KEY = "key_replacement";
 
-let isReadOnly = true;
+const RESTART_POLL_INTERVAL_MS = 200;
+
+/** @type {import("#api").TokenAccess} */
+let access = { name: "", role: "read_only", read_only: true, is_session: false };
 
 /** Returns the token of this browser tab, or null before sign-in. */
 export function getToken() {
@@ -29,6 +32,20 @@ export function setToken(token) {
   sessionStorage.removeItem(KEY_REPLACEMENT_KEY);
   if (token === null) sessionStorage.removeItem(TOKEN_KEY);
   else sessionStorage.setItem(TOKEN_KEY, token);
+}
+
+/** @param {string} name */
+const formatDeviceItem = (name) => `device_key/${name.toLowerCase()}`;
+
+/** @param {string} name Returns what exempts this browser from the failed attempts of others to sign in as `name`. */
+export function getDeviceKey(name) {
+  return localStorage.getItem(formatDeviceItem(name));
+}
+
+/** @param {import("#api").Session} session */
+export function startSession({ name, token, device_key }) {
+  localStorage.setItem(formatDeviceItem(name), device_key);
+  setToken(token);
 }
 
 /** Notes that this tab asks for a new key. If the response is lost, the token stops working without a successor. */
@@ -43,14 +60,22 @@ export function hasKeyReplacement() {
 
 /** Asks the node what the token allows. It throws if the node does not answer or refuses the token. */
 export async function loadAccess() {
-  /** @type {import("#api").TokenAccess} */
-  const access = await getJson("/v1/access");
-  isReadOnly = access.read_only;
+  access = await getJson("/v1/access");
+}
+
+/** Returns the result of the last `loadAccess`. */
+export function getAccess() {
+  return access;
+}
+
+/** Returns whether the token may change limits, terms, keys and logins. */
+export function isOwner() {
+  return access.role === "owner";
 }
 
 /** Returns whether the token may change anything, as of the last `loadAccess`. */
 export function canWrite() {
-  return !isReadOnly;
+  return !access.read_only;
 }
 
 /** An error response of the node, in the page's own terms. */
@@ -98,6 +123,15 @@ export async function sendRequest(method, path, query = {}, options = {}) {
  */
 export async function getJson(path, query = {}) {
   return (await sendRequest("GET", path, query, { signal: AbortSignal.timeout(READ_TIMEOUT_MS) })).json();
+}
+
+/** @param {() => Promise<boolean>} isDone It may fail while the node restarts. */
+export async function waitUntil(isDone) {
+  const deadline = Date.now() + READ_TIMEOUT_MS;
+  while (!(await isDone().catch(() => false))) {
+    if (Date.now() > deadline) throw new Error(UNKNOWN_OUTCOME);
+    await new Promise((resolve) => setTimeout(resolve, RESTART_POLL_INTERVAL_MS));
+  }
 }
 
 /**

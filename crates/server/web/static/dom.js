@@ -74,6 +74,13 @@ export function createCard(title, ...children) {
   return createElement("section", { class: "card", "aria-label": title }, createElement("h2", {}, title), ...children);
 }
 
+/** @param {Parameters<typeof createCard>} cardArguments Returns a card that stands alone on the page. */
+export function createNarrowCard(...cardArguments) {
+  const card = createCard(...cardArguments);
+  card.classList.add("narrow");
+  return card;
+}
+
 /**
  * @param {string} title
  * @param {Child[]} buttons

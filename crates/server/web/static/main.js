@@ -1,17 +1,31 @@
 // Signs in, and shows the view that the URL fragment names.
 
-import { canWrite, getJson, getToken, hasErrorCode, hasKeyReplacement, loadAccess, setToken } from "./api.js";
+import { openPendingInvitation, setPendingInvitation } from "./actions/invitations.js";
+import {
+  canWrite,
+  getAccess,
+  getJson,
+  getToken,
+  hasErrorCode,
+  hasKeyReplacement,
+  isOwner,
+  loadAccess,
+  sendRequest,
+  setToken,
+} from "./api.js";
 import { startClickGuard } from "./components/click-guard.js";
-import { createForm } from "./components/form.js";
 import { refreshRegions } from "./components/live-region.js";
-import { createBox, createCard, createElement, createErrorMessage, replaceChildren } from "./dom.js";
+import { createBox, createButton, createElement, createErrorMessage, replaceChildren } from "./dom.js";
 import { setCurrency } from "./format.js";
 import { createDocumentsView } from "./views/documents.js";
 import { createHoldsView } from "./views/holds.js";
 import { createHomeView } from "./views/home.js";
 import { createImportView } from "./views/import/index.js";
+import { createLoginsView } from "./views/logins.js";
 import { createReportsView } from "./views/reports.js";
 import { createSetOffsView } from "./views/set-offs.js";
+import { createSetupView } from "./views/setup.js";
+import { createJoinCard, createPasswordCard, createSignInCard } from "./views/sign-in.js";
 import { createTrustlineView } from "./views/trustline.js";
 import { createTrustlinesView } from "./views/trustlines.js";
 
@@ -32,7 +46,9 @@ const SECTIONS = [
   { path: "set-offs", label: "Set-offs", createView: createSetOffsView },
   { path: "import", label: "Import", createView: createImportView, isWrite: true },
   { path: "reports", label: "Reports", createView: createReportsView },
+  { path: "account", label: "Account", createView: createLoginsView },
 ];
+const SETUP_SECTION = { path: "setup", label: "Set-up", createView: createSetupView };
 
 const header = /** @type {HTMLElement} */ (document.querySelector("header"));
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
@@ -46,43 +62,49 @@ let shownHash = null;
  */
 function showHeader(name, ...otherNodes) {
   const icon = createElement("img", { src: "/assets/icon.svg", alt: "", width: 26, height: 26 });
-  header.replaceChildren(createBox("firm", icon, name), ...otherNodes);
+  header.replaceChildren(createBox("firm", icon, createElement("span", {}, name)), ...otherNodes);
 }
 
-/** @param {unknown} [error] */
-function showSignIn(error) {
-  const hint = "It is the api_token in config.toml. The command “sinbrook page” prints a link that signs you in.";
-  const form = createForm([{ name: "token", label: "Token", type: "password", hint }], "Sign in", ({ token }) => {
-    setToken(token);
-    return refreshPage();
-  });
-  const card = createCard("Sign in", Boolean(error) && createErrorMessage(error), form);
-  card.classList.add("narrow");
+/** @param {Element} card What the page shows in place of the sections. */
+function showAlone(card) {
   shownHash = null;
   showHeader("Sinbrook");
   connectionError.replaceChildren();
   main.replaceChildren(card);
 }
 
+/** @param {unknown} [error] */
+function showSignIn(error) {
+  showAlone(createSignInCard(refreshPage, error));
+}
+
+async function signOut() {
+  // Without an answer, the session ends at its idle timeout.
+  await sendRequest("DELETE", "/v1/session", {}, { signal: AbortSignal.timeout(REFRESH_INTERVAL_MS) }).catch(() => {});
+  location.assign("#token=");
+}
+
 /** @param {import("#api").Status} status */
 function showSection(status) {
   const [, path, id] = location.hash.match(/^#\/([\w-]*)(?:\/(\w+))?$/) ?? [];
   const sections = SECTIONS.filter(({ isWrite }) => canWrite() || !isWrite);
-  const current = sections.find((section) => section.path === path) ?? sections[0];
+  const isSetup = path === "setup" && isOwner() && status.trustline_count === 0;
+  const current = isSetup ? SETUP_SECTION : (sections.find((section) => section.path === path) ?? sections[0]);
   const links = sections.map(({ path, label }) =>
     createElement("a", { href: `#/${path}`, "aria-current": path === current.path && "page" }, label),
   );
   setCurrency(status.currency);
   document.title = `${current.label} · ${status.name}`;
-  const signOutLink = createElement("a", { href: "#token=" }, "Sign out");
+  const facts = [!isSetup && status.currency, !canWrite() && "Read-only"].filter(Boolean).join(" · ");
   showHeader(
     status.name,
-    createElement("nav", {}, ...links),
-    createBox("session muted", canWrite() ? status.currency : `${status.currency} · Read-only`, signOutLink),
+    createElement("nav", {}, ...(isSetup ? [] : links)),
+    createBox("session muted", facts, createButton("Sign out", signOut, "link")),
   );
   replaceChildren(main, ...current.createView(id));
   shownHash = location.hash;
   scrollTo(0, 0);
+  if (!isSetup) openPendingInvitation();
 }
 
 /** Refreshes the view, or builds it if it is not shown yet. While the node does not answer, it says so instead. */
@@ -99,7 +121,8 @@ async function refreshPage() {
   } catch (error) {
     if (token !== getToken()) return;
     if (!hasErrorCode(error, "unauthorized")) return connectionError.replaceChildren(createErrorMessage(error));
-    const message = hasKeyReplacement() ? KEY_REPLACED_MESSAGE : "The node does not accept this token.";
+    const refusal = getAccess().is_session ? "Your session has ended." : "The node does not accept this token.";
+    const message = hasKeyReplacement() ? KEY_REPLACED_MESSAGE : refusal;
     setToken(null);
     closeDialogs();
     showSignIn(message);
@@ -111,15 +134,17 @@ function closeDialogs() {
 }
 
 function handleNavigation() {
-  const linkToken = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (linkToken !== null) {
-    setToken(linkToken || null);
-    history.replaceState(null, "", "#/");
-  }
+  const link = new URLSearchParams(location.hash.slice(1));
+  const [linkToken, invitation, ownInvitation] = ["token", "invitation", "join"].map((name) => link.get(name));
+  if (invitation) setPendingInvitation(invitation);
+  if (linkToken !== null || link.has("setup") || ownInvitation) setToken(linkToken || null);
+  if (linkToken !== null || (invitation && !link.has("setup"))) history.replaceState(null, "", "#/");
   closeDialogs();
   shownHash = null;
   main.replaceChildren();
-  if (getToken() === null) showSignIn();
+  if (link.has("setup")) showAlone(createPasswordCard(link, () => location.replace("#/setup")));
+  else if (ownInvitation) showAlone(createJoinCard(ownInvitation));
+  else if (getToken() === null) showSignIn();
   else refreshPage();
 }
 

@@ -98,6 +98,43 @@ export class Firm {
     await this.page.getByText("Loading…").first().waitFor({ state: "detached" });
   }
 
+  /** @param {string} link Returns another person's tab of the same node. */
+  async openTab(link) {
+    const tab = new Firm(this.node, await browser.newPage({ locale: "en-GB" }));
+    firms.push(tab);
+    await tab.page.goto(link);
+    return tab;
+  }
+
+  /**
+   * Fails if the page or a list scrolls sideways, or a badge or an amount is cut or split.
+   * @param {string} name That of a screenshot, which is saved if $SCREENSHOT_DIRECTORY is set.
+   */
+  async checkLayout(name) {
+    const directory = process.env.SCREENSHOT_DIRECTORY;
+    if (directory) await this.page.screenshot({ path: join(directory, `${Date.now()} ${name}.png`), fullPage: true });
+    const cutTexts = await this.page.evaluate(() => {
+      const boxes = document.querySelectorAll("html, dialog, .list, .card, .figure, td, .badge");
+      const wideBoxes = [...boxes].filter((box) => box.scrollWidth > box.clientWidth + 3);
+      const splitWords = [];
+      for (const element of document.querySelectorAll(".badge, .value, td, dd")) {
+        for (const node of element.childNodes) {
+          for (const match of node.nodeValue?.matchAll(element.matches(".badge") ? /\w+/g : /[\d,]+\.\d\d\b/g) ?? []) {
+            const range = new Range();
+            range.setStart(node, match.index);
+            range.setEnd(node, match.index + match[0].length);
+            if (range.getClientRects().length > 1) splitWords.push(match[0]);
+          }
+        }
+      }
+      return [
+        ...wideBoxes.map((box) => `${box.className || box.tagName}: ${box.textContent?.slice(0, 40)}`),
+        ...splitWords,
+      ];
+    });
+    assert.deepEqual(cutTexts, [], name);
+  }
+
   /** @param {string} name */
   getCard(name) {
     return this.page.getByRole("region", { name, exact: true });

@@ -69,7 +69,7 @@ export class TestNode {
 
   async remove() {
     await this.stop();
-    rmSync(this.directory, { recursive: true });
+    rmSync(this.directory, { recursive: true, force: true });
   }
 
   /**

@@ -4,16 +4,18 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { startFirm, startPair } from "./firm.js";
 
-const SECTIONS = ["Home", "Trustlines", "Documents", "Holds", "Set-offs", "Import", "Reports"];
+const SECTIONS = ["Home", "Trustlines", "Documents", "Holds", "Set-offs", "Import", "Reports", "Account"];
 
 test("signs in by link or form, and leaves the token out of the URL", async () => {
   const bakery = await startFirm("Bakery");
   await bakery.waitForText("h1", "Overview");
   assert.equal(new URL(bakery.page.url()).hash, "#/");
-  await bakery.page.getByRole("link", { name: "Sign out" }).click();
+  await bakery.clickButton("Sign out");
+  await bakery.selectTab("Token");
   await bakery.page.getByLabel("Token").fill("wrong €");
   await bakery.clickButton("Sign in");
   await bakery.waitForText(".error", "does not accept this token");
+  await bakery.selectTab("Token");
   await bakery.page.getByLabel("Token").fill(bakery.node.token);
   await bakery.clickButton("Sign in");
   await bakery.waitForText("h1", "Overview");
@@ -37,7 +39,7 @@ test("shows no button that writes to a read-only link", async () => {
   };
   for (const name of SECTIONS.filter((name) => name !== "Import")) await bakery.openSection(name).then(collectLabels);
   await bakery.showTrustline(mill).then(collectLabels);
-  assert.deepEqual([...labels].sort(), ["Copy", "Download", "Export", "M-1", "M-2", "Review"]);
+  assert.deepEqual([...labels].sort(), ["Copy", "Download", "Export", "M-1", "M-2", "Review", "Sign out"]);
 });
 
 test("recovers when the node returns, and refreshes under a resting pointer", async () => {
@@ -58,17 +60,27 @@ test("recovers when the node returns, and refreshes under a resting pointer", as
   assert.ok(await approveButton.evaluate((button) => button === document.activeElement));
 });
 
-test("fits a phone in every section", async () => {
-  const { mill, bakery, id } = await startPair({ daily_approval_limit: "0" });
-  await mill.node.issueDocument(id, "invoice", "M-1", { amount: "100" });
-  await bakery.page.setViewportSize({ width: 360, height: 740 });
-  const checkWidth = async () => {
-    await bakery.waitUntilLoaded();
-    assert.equal(await bakery.page.locator(".error").count(), 0, bakery.page.url());
-    assert.equal(await bakery.page.evaluate(() => document.documentElement.scrollWidth), 360, bakery.page.url());
-  };
-  for (const name of SECTIONS) await bakery.openSection(name).then(checkWidth);
-  await bakery.showTrustline(mill).then(checkWidth);
+test("fits a phone in every section, with the largest amounts and the longest badges", async () => {
+  const [mill, bakery] = await Promise.all([startFirm("Mill"), startFirm("Bakery")]);
+  const limits = { granted_limit: "1000000000000", accepted_limit: "1000000000000" };
+  const id = await mill.node.openTrustline(bakery.node, limits, { daily_approval_limit: "0" });
+  await mill.node.issueDocument(id, "invoice", "M-1", { amount: "888888888888.88" });
+  await bakery.node.issueDocument(id, "dispute", "D-1", { amount: "444444444444.44" });
+  await mill.node.stop();
+  await bakery.node.issueDocument(id, "invoice", "B-1", { amount: "777777777777.77" });
+  await bakery.node.issueDocument(id, "announcement", "P-1", { amount: "333333333333.33" });
+  for (const width of [320, 390]) {
+    await bakery.page.setViewportSize({ width, height: 740 });
+    const checkWidth = async (/** @type {string} */ name) => {
+      await bakery.waitUntilLoaded();
+      assert.equal(await bakery.page.locator(".error").count(), 0, name);
+      await bakery.checkLayout(`${name} ${width}`);
+    };
+    for (const name of SECTIONS) await bakery.openSection(name).then(() => checkWidth(name));
+    await bakery.showTrustline(mill).then(() => checkWidth("Trustline"));
+    await bakery.clickButton("M-1").then(() => checkWidth("History"));
+    await bakery.clickButton("Done");
+  }
 });
 
 test("gives a page of another origin no access to the API", async () => {

@@ -23,6 +23,7 @@ mod interrupted_backups;
 mod invitations;
 mod keys;
 mod limits;
+mod logins;
 mod outages;
 mod overview;
 mod paths;

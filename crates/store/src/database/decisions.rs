@@ -1,4 +1,4 @@
-//! A copy beside the ledger of the owner's decisions that forbid a document or a set-off.
+//! A copy beside the ledger of the owner's decisions that forbid a document, a set-off or a login.
 //!
 //! No holder may be connected when the owner decides, or when a lost or old ledger starts. The copy is merged by stamp at
 //! each start, so an old or missing one undoes nothing.
@@ -19,7 +19,14 @@ use super::transaction::apply_writes;
 
 /// Each line is one [`Record`] in JSON.
 const FILE_NAME: &str = "decisions.jsonl";
-const SECTIONS: [&str; 4] = [PEER_KEY_SECTION, "contacts/write_offs", "contacts/clearing_switch", ENDED_SECTION];
+const SECTIONS: [&str; 6] = [
+    PEER_KEY_SECTION,
+    "contacts/write_offs",
+    "contacts/clearing_switch",
+    "contacts/logins",
+    "contacts/credentials",
+    ENDED_SECTION,
+];
 
 fn is_decision(record: &Record) -> bool {
     let key = record.key.strip_prefix(SETTING_PREFIX).unwrap_or_default();

@@ -168,9 +168,10 @@ impl fmt::Display for Invitation {
 impl FromStr for Invitation {
     type Err = String;
 
-    /// Ignores the line breaks and quotation marks that mail programs add.
+    /// Ignores the line breaks and quotation marks that mail programs add, and the URL of a hosted inviter.
     fn from_str(text: &str) -> Result<Self, String> {
         let text = text.replace(|character: char| character.is_whitespace() || "<>\"'".contains(character), "");
+        let text = text.rsplit("#join=").next().unwrap_or_default();
         let Some(encoded) = text.strip_prefix(PREFIX) else {
             return Err(format!("an invitation starts with {PREFIX:?}"));
         };

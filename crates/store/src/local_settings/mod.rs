@@ -2,6 +2,7 @@
 
 mod invitation;
 mod keys;
+mod logins;
 mod records;
 mod rows;
 
@@ -20,6 +21,7 @@ use sinbrook_reports::exports::SetOffExport;
 
 pub use self::invitation::{Extension, Invitation, get_invitation_id};
 pub use self::keys::{Block, PeerKeys};
+pub use self::logins::{Credential, Login, LoginKind, Role, Verifier};
 pub use self::records::{InvitationRecord, InvitationState};
 use crate::clearing::{ClearingHours, Override};
 use crate::database::{Reader, Store, StoreError};
@@ -70,6 +72,10 @@ pub struct LocalSettings {
     pub forced_withdrawals: Vec<ForcedWithdrawal>,
     /// The keys of peers that this firm has approved or blocked.
     pub peer_keys: BTreeMap<TrustlineId, PeerKeys>,
+    /// The named logins, by their name in lower case.
+    pub logins: BTreeMap<String, Login>,
+    /// The credential of each, by the same key.
+    pub credentials: BTreeMap<String, Credential>,
 }
 
 /// A firm's own note that a peer is gone for good.

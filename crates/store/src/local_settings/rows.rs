@@ -73,6 +73,8 @@ impl LocalSettings {
             write_offs,
             forced_withdrawals,
             peer_keys,
+            logins,
+            credentials,
             needs_phrase
         )
     }

@@ -9,11 +9,12 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::roles::find_required_role;
 use super::{AppState, Json, PROTECTED_MODULES, PUBLIC_MODULES};
 
 #[derive(OpenApi)]
 #[openapi(
-    info(title = "Sinbrook node", description = "The API of one firm's node. Amounts are decimal strings."),
+    info(title = "Sinbrook node", description = "The API of one firm's node. Amounts are decimal strings. `x-role` is the lowest role that may call a route."),
     components(schemas(ErrorBody)),
     security(("token" = []))
 )]
@@ -39,9 +40,15 @@ pub fn build_document() -> Value {
     }
     let mut document = json!(description);
     document["components"]["securitySchemes"] = json!({"token": {"type": "http", "scheme": "bearer"}});
-    iter_members(&mut document["paths"]).flat_map(|(_, path)| iter_members(path)).for_each(|(_, operation)| {
-        complete_operation(operation);
-    });
+    for (path, operations) in iter_members(&mut document["paths"]) {
+        for (method, operation) in iter_members(operations) {
+            complete_operation(operation);
+            if let Some(role) = method.to_uppercase().parse().ok().and_then(|method| find_required_role(&method, path))
+            {
+                operation["x-role"] = json!(role);
+            }
+        }
+    }
     schemas::normalize_schemas(&mut document);
     document
 }

@@ -2,7 +2,7 @@
 
 import { getJson, sendJson } from "../api.js";
 import { selectChanges } from "../components/fields.js";
-import { createActionButton, openFormDialog } from "../components/form.js";
+import { createOwnerActionButton, openFormDialog } from "../components/form.js";
 import { showToast } from "../components/toast.js";
 import { describeSetOffTerms, listSetOffFields, parseSetOffValues } from "./trustlines.js";
 
@@ -15,7 +15,7 @@ export function describeClearing({ enabled, hours, active, time_zone }) {
 }
 
 export function createClearingButton() {
-  return createActionButton("Clearing hours and switch", async () => {
+  return createOwnerActionButton("Clearing hours and switch", async () => {
     /** @type {Clearing} */
     const { enabled, hours, time_zone } = await getJson("/v1/clearing");
     /** @type {import("../components/fields.js").Field[]} */
@@ -39,7 +39,7 @@ export function createClearingButton() {
 
 export function createRestoreButton() {
   const title = "Confirm the restore";
-  return createActionButton(title, async () => {
+  return createOwnerActionButton(title, async () => {
     const note = "The queued documents of the backup are then sent. Withdraw those that no longer apply first.";
     /** @type {import("../components/fields.js").Field[]} */
     const fields = [{ name: "enabled", label: "Take part in clearing", type: "checkbox", value: true }];
@@ -51,7 +51,7 @@ export function createRestoreButton() {
 
 export function createDefaultTermsButton() {
   const title = "Terms of new trustlines";
-  return createActionButton(title, async () => {
+  return createOwnerActionButton(title, async () => {
     /** @type {Clearing} */
     const { default_set_off } = await getJson("/v1/clearing");
     const note = "You open each new trustline with these terms. Existing trustlines and invitations keep theirs.";

@@ -1,6 +1,6 @@
 // Dialogs and buttons that issue documents.
 
-import { hasErrorCode, sendJson } from "../api.js";
+import { hasErrorCode, isOwner, sendJson } from "../api.js";
 import { createActionButton, createFormButton, createWriteButton, openFormDialog } from "../components/form.js";
 import { reportReceipt } from "../components/toast.js";
 import { formatAmount, formatDocument, formatFirm } from "../format.js";
@@ -142,7 +142,7 @@ async function issueDocument(request, handleIssued) {
       const answer = (/** @type {string} */ decision) => issueDocument({ ...request, decision }, handleIssued);
       return openPaymentQuestion(error, answer, "announcement" in request);
     }
-    if (!hasErrorCode(error, "over_own_limit")) throw error;
+    if (!hasErrorCode(error, "over_own_limit") || !isOwner()) throw error;
     const content = { title: "Raise your limit", note: error.message, submitLabel: "Raise and send" };
     openFormDialog(content, () => send(true));
   }

@@ -1,9 +1,9 @@
 // Dialogs that open trustlines.
 
-import { getJson, sendJson } from "../api.js";
+import { getAccess, getJson, isOwner, sendJson } from "../api.js";
 import {
-  createActionButton,
-  createFormButton,
+  createOwnerActionButton,
+  createOwnerFormButton,
   createTaskButton,
   openFormDialog,
   openInfoDialog,
@@ -21,6 +21,8 @@ import {
 /** @import { AcceptReceipt, Clearing, InvitationItem, InvitationPreview } from "#api" */
 /** @import { Field } from "../components/fields.js" */
 
+const PENDING_INVITATION_KEY = "invitation";
+
 /** @param {string} text */
 export function createCopyButton(text) {
   const button = createTaskButton("Copy", async () => {
@@ -29,6 +31,12 @@ export function createCopyButton(text) {
   });
   // Only loopback and HTTPS pages may use the clipboard.
   return isSecureContext && button;
+}
+
+/** @param {string} invitation Returns what to send. A hosted firm's link also works for a firm without a node. */
+export function formatInvitation(invitation) {
+  const { public_url } = getAccess();
+  return public_url ? `${public_url}/#join=${invitation}` : invitation;
 }
 
 /**
@@ -67,13 +75,13 @@ async function openInviteDialog() {
       const request = { ...parseSetOffValues(values), request_id };
       /** @type {InvitationItem} */
       const { invitation, label, account_code } = await sendJson("POST", "/v1/invitations", request);
-      showInvitation(String(invitation), label ?? account_code);
+      showInvitation(formatInvitation(String(invitation)), label ?? account_code);
     },
   );
 }
 
 export function createInviteButton() {
-  return createActionButton("Invite a firm", openInviteDialog, "primary");
+  return createOwnerActionButton("Invite a firm", openInviteDialog, "primary");
 }
 
 /**
@@ -98,7 +106,25 @@ function openTermsDialog(invitation, preview) {
     if (state === "accepted")
       showToast("saved", `The trustline with ${peer_name} is ${has_trustline ? "unchanged" : "open"}.`);
     else showToast("queued", `The trustline opens when ${peer_name} connects.`);
+    if (location.hash === "#/setup") location.replace("#/trustlines");
   });
+}
+
+/** @param {string} invitation */
+async function previewInvitation(invitation) {
+  openTermsDialog(invitation, await sendJson("POST", "/v1/invitations/preview", { invitation }));
+}
+
+/** @param {string} invitation One that came in a link, and waits until an owner has signed in and set the firm up. */
+export function setPendingInvitation(invitation) {
+  sessionStorage.setItem(PENDING_INVITATION_KEY, invitation);
+}
+
+export function openPendingInvitation() {
+  const invitation = sessionStorage.getItem(PENDING_INVITATION_KEY);
+  if (invitation === null || !isOwner()) return;
+  sessionStorage.removeItem(PENDING_INVITATION_KEY);
+  previewInvitation(invitation).catch((error) => showToast("failed", error.message));
 }
 
 export function createAcceptButton() {
@@ -106,7 +132,5 @@ export function createAcceptButton() {
   const fields = [{ name: "invitation", type: "lines" }];
   const note = "Paste the invitation that you received. You see the firm and its terms next.";
   const content = { title: "Accept an invitation", note, fields, submitLabel: "Continue" };
-  return createFormButton(content.title, content, async ({ invitation }) =>
-    openTermsDialog(invitation, await sendJson("POST", "/v1/invitations/preview", { invitation })),
-  );
+  return createOwnerFormButton(content.title, content, ({ invitation }) => previewInvitation(invitation));
 }

@@ -1,7 +1,7 @@
 // Dialogs for a stolen key.
 
 import { recordKeyReplacement, sendJson, sendRequest, setToken } from "../api.js";
-import { createFormButton } from "../components/form.js";
+import { createOwnerFormButton } from "../components/form.js";
 import { formatFirm } from "../format.js";
 
 /** @import { NewKey, OwnKeys, Trustline } from "#api" */
@@ -15,7 +15,7 @@ export function createBlockButton(trustline) {
       note: "Only after a false alarm. Every document that the key has queued is then saved.",
       submitLabel: "Unblock",
     };
-    return createFormButton("Unblock key", content, () => sendRequest("DELETE", path));
+    return createOwnerFormButton("Unblock key", content, () => sendRequest("DELETE", path));
   }
   const content = {
     title: `Block the key of ${formatFirm(trustline)}?`,
@@ -23,7 +23,7 @@ export function createBlockButton(trustline) {
     fields: [{ name: "note", isOptional: true }],
     submitLabel: "Block",
   };
-  return createFormButton("Block key", content, (values) => sendJson("PUT", path, values));
+  return createOwnerFormButton("Block key", content, (values) => sendJson("PUT", path, values));
 }
 
 /** @param {Trustline} trustline */
@@ -34,7 +34,7 @@ export function createApproveKeyButton(trustline) {
     fields: [{ name: "signing_key", label: "Their new key" }],
     submitLabel: "Approve",
   };
-  return createFormButton("Approve new key", content, (values) =>
+  return createOwnerFormButton("Approve new key", content, (values) =>
     sendJson("PUT", `/v1/trustlines/${trustline.id}/signing-key`, values),
   );
 }
@@ -46,7 +46,7 @@ export function createReplaceKeyButton({ signing_key }) {
     note: "For a key or backup that may be stolen. Every trustline stops until the other firm has approved your new key. Your API tokens change too, and unused invitations are revoked. You cannot undo it. Write down your new recovery phrase and make a new backup afterwards.",
     submitLabel: "Replace",
   };
-  return createFormButton("Replace key", content, async () => {
+  return createOwnerFormButton("Replace key", content, async () => {
     recordKeyReplacement();
     /** @type {NewKey} */
     const { api_token } = await sendJson("POST", "/v1/key/replace", { replaced_key: signing_key });

@@ -2,7 +2,12 @@
 
 import { getJson, sendJson, sendRequest } from "../api.js";
 import { selectChanges } from "../components/fields.js";
-import { createActionButton, createFormButton, openFormDialog } from "../components/form.js";
+import {
+  createFormButton,
+  createOwnerActionButton,
+  createOwnerFormButton,
+  openFormDialog,
+} from "../components/form.js";
 import { reportReceipt, showToast } from "../components/toast.js";
 import { createFacts } from "../dom.js";
 import { formatCount, formatFirm, formatKeyword } from "../format.js";
@@ -85,7 +90,7 @@ export function describeSetOffTerms({ enabled, after_due_date, delay_hours }, co
  * @param {(changes: Record<string, string | null>) => object} buildRequest
  */
 function createTermsButton(id, { name, note, route }, listFields, buildRequest = (changes) => changes) {
-  return createActionButton(`Change ${name}`, async () => {
+  return createOwnerActionButton(`Change ${name}`, async () => {
     /** @type {Trustline} */
     const trustline = await getJson(`/v1/trustlines/${id}`);
     const [title, fields] = [`${formatKeyword(name)}: ${formatFirm(trustline)}`, listFields(trustline)];
@@ -163,7 +168,7 @@ export function createConsentFacts(terms, clause) {
 
 /** @param {Trustline} trustline One that was opened without an invitation, or by an older release. */
 export function createConsentButton(trustline) {
-  return createActionButton("Give consent", async () => {
+  return createOwnerActionButton("Give consent", async () => {
     /** @type {Clearing} */
     const { set_off_clause } = await getJson("/v1/clearing");
     const content = {
@@ -195,7 +200,7 @@ export function createAddressButton(trustline) {
     fields: [{ name: "address", label: "Their address", value: trustline.peer_address }],
     submitLabel: "Save",
   };
-  return createFormButton("Change address", content, (values) =>
+  return createOwnerFormButton("Change address", content, (values) =>
     sendJson("PUT", `/v1/trustlines/${trustline.id}/address`, values),
   );
 }
@@ -216,7 +221,7 @@ export function createCloseOrReopenButton(trustline) {
     note,
     submitLabel: `${verb} trustline`,
   };
-  return createFormButton(verb, content, async () =>
+  return createOwnerFormButton(verb, content, async () =>
     reportReceipt("The change", await sendJson("POST", `/v1/trustlines/${trustline.id}/${verb.toLowerCase()}`, {})),
   );
 }
@@ -224,12 +229,12 @@ export function createCloseOrReopenButton(trustline) {
 /** @param {Trustline} trustline */
 export function createWriteOffButton(trustline) {
   const path = `/v1/trustlines/${trustline.id}/write-off`;
-  if (trustline.write_off) return createActionButton("Undo write-off", () => sendRequest("DELETE", path));
+  if (trustline.write_off) return createOwnerActionButton("Undo write-off", () => sendRequest("DELETE", path));
   const content = {
     title: `Write off ${formatFirm(trustline)}?`,
     note: "For a firm that is gone for good. It stops warnings, and new set-offs in loops. Until you close the trustline, invoices from that firm are still set off against its debt. That debt leaves your receivables but stays in the balance. Only you see it, and you can undo it.",
     fields: [{ name: "note", isOptional: true }],
     submitLabel: "Write off",
   };
-  return createFormButton("Write off", content, (values) => sendJson("PUT", path, values));
+  return createOwnerFormButton("Write off", content, (values) => sendJson("PUT", path, values));
 }

@@ -32,9 +32,12 @@ const INPUT_ATTRIBUTES = {
   confirmation: { type: "checkbox" },
   date: { type: "date", min: "1900-01-01", max: "2999-12-31" },
   hours: { type: "number", min: 0, max: 65_535 },
-  password: { type: "password" },
+  new_password: { type: "password", autocomplete: "new-password", minlength: 12 },
+  password: { type: "password", autocomplete: "current-password" },
   text: { type: "text" },
   time: { type: "time" },
+  username: { autocomplete: "username", autocapitalize: "none", spellcheck: "false" },
+  word: { autocapitalize: "none", spellcheck: "false" },
 };
 
 let fieldCount = 0;
@@ -85,7 +88,7 @@ function createControl(field) {
   const [{ name, type = "text", choices, isOptional }, value] = [field, getInitialValue(field)];
   const attributes = { id: `field-${++fieldCount}`, name, required: !isOptional, autocomplete: "off" };
   if (type === "trustline") return createElement("select", attributes);
-  if (type === "lines") return createElement("textarea", { ...attributes, rows: 3 }, value);
+  if (type === "lines") return createElement("textarea", { ...attributes, rows: 3, spellcheck: "false" }, value);
   if (choices) {
     const select = createElement("select", attributes, ...createOptions(choices));
     if (value) select.value = value;
@@ -120,7 +123,8 @@ export function readValues(form, fields) {
   const pairs = fields
     .filter(({ type }) => type !== "confirmation")
     .map(({ name, type }) => {
-      const text = String(type === "checkbox" ? data.has(name) : (data.get(name) ?? "")).trim();
+      const rawText = String(type === "checkbox" ? data.has(name) : (data.get(name) ?? ""));
+      const text = type?.endsWith("password") ? rawText : rawText.trim();
       return [name, type === "amount" ? text.replace(",", ".") : text];
     });
   return Object.fromEntries(pairs.filter(([, text]) => text !== ""));

@@ -1,6 +1,6 @@
 // Forms, and the dialogs that hold them.
 
-import { canWrite } from "../api.js";
+import { canWrite, isOwner } from "../api.js";
 import { createBox, createButton, createElement, createErrorMessage, createNote } from "../dom.js";
 import { createFields, readValues } from "./fields.js";
 import { refreshRegions } from "./live-region.js";
@@ -126,4 +126,14 @@ export function createTaskButton(label, task, style) {
  */
 export function createActionButton(label, change, style) {
   return canWrite() && createTaskButton(label, () => change().finally(refreshRegions), style);
+}
+
+/** @param {Parameters<typeof createActionButton>} buttonArguments Returns false unless the role is owner. */
+export function createOwnerActionButton(...buttonArguments) {
+  return isOwner() && createActionButton(...buttonArguments);
+}
+
+/** @param {Parameters<typeof createFormButton>} buttonArguments Returns false unless the role is owner. */
+export function createOwnerFormButton(...buttonArguments) {
+  return isOwner() && createFormButton(...buttonArguments);
 }

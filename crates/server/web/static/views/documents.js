@@ -1,7 +1,7 @@
 // Saved invoices, credit notes and payments, each with its details and history.
 
 import { createApproveButton, createDocumentButton } from "../actions/documents.js";
-import { getJson, MAX_PAGE_SIZE } from "../api.js";
+import { getJson, isOwner, MAX_PAGE_SIZE } from "../api.js";
 import { openInfoDialog } from "../components/form.js";
 import {
   createAmountColumn,
@@ -85,6 +85,20 @@ const HISTORY_COLUMNS = [
 ];
 
 /**
+ * Returns, for an owner, who has issued this firm's `document`, or approved the other firm's.
+ * @param {string} kind
+ * @param {ListedInvoice | ListedCredit} document
+ */
+async function loadAuthor(kind, { trustline_id, direction, number }) {
+  const isOwn = direction === "receivable";
+  if (!isOwner() || !(isOwn || kind === "invoice")) return {};
+  /** @type {import("../api.js").Page<import("#api").DocumentAuthor>} */
+  const { items } = await getJson(`/v1/trustlines/${trustline_id}/authors`, { number });
+  const item = items.find((item) => item.kind === (isOwn ? kind : "approval"));
+  return { [isOwn ? "Entered by" : "Approved by"]: item && `${item.author}, ${formatTime(item.requested_at)}` };
+}
+
+/**
  * Returns the number of `document` as a button that opens its details and history.
  * @param {string} kind
  * @param {ListedInvoice | ListedCredit} document
@@ -95,9 +109,10 @@ function createDetailsButton(kind, document, loadFacts) {
   const load = createApiLoader(`/v1/trustlines/${trustline_id}/documents/${sequence}/history`);
   const openDetails = () =>
     openInfoDialog(formatDocument({ kind, number }), [
-      createLiveRegion(loadFacts, (facts) => [
-        createFacts({ Firm: formatFirm(document), Amount: formatAmount(amount), ...facts }),
-      ]),
+      createLiveRegion(
+        async () => ({ ...(await loadFacts()), ...(await loadAuthor(kind, document)) }),
+        (facts) => [createFacts({ Firm: formatFirm(document), Amount: formatAmount(amount), ...facts })],
+      ),
       createList({ load, columns: HISTORY_COLUMNS, emptyText: "No history.", hasToolbar: false }),
     ]);
   return createButton(number, openDetails, "link");

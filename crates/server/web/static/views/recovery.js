@@ -1,7 +1,7 @@
 // How far the firm could recover from the loss of its disk.
 
 import { getJson, sendJson } from "../api.js";
-import { createActionButton, openInfoDialog } from "../components/form.js";
+import { createActionButton, createOwnerActionButton, openInfoDialog } from "../components/form.js";
 import { createBox, createElement, createFacts, createNote } from "../dom.js";
 import { formatFirm, formatTime } from "../format.js";
 
@@ -49,7 +49,7 @@ export function renderRecovery({ state, stored_at, holders, recovered_until, nee
     }),
     createBox(
       "buttons",
-      createActionButton("Show recovery phrase", loadPhrase),
+      createOwnerActionButton("Show recovery phrase", loadPhrase),
       createActionButton("Store now", () => sendJson("POST", "/v1/recovery/store", {})),
     ),
   ];

@@ -1,6 +1,6 @@
 // Notices, statements, exports and the backup.
 
-import { canWrite } from "../api.js";
+import { isOwner } from "../api.js";
 import { downloadFile } from "../components/download.js";
 import { createForm } from "../components/form.js";
 import { createApiLoader, createList } from "../components/list.js";
@@ -169,7 +169,7 @@ export function createReportsView() {
   });
   return [
     createPageHeading("Reports"),
-    createBox("columns", ...cards, canWrite() && createBackupCard()),
+    createBox("columns", ...cards, isOwner() && createBackupCard()),
     createCard("Earlier exports", exports),
   ];
 }

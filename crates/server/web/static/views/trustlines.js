@@ -1,9 +1,9 @@
 // The lists of trustlines and invitations.
 
-import { createAcceptButton, createCopyButton, createInviteButton } from "../actions/invitations.js";
+import { createAcceptButton, createCopyButton, createInviteButton, formatInvitation } from "../actions/invitations.js";
 import { createReplaceKeyButton } from "../actions/keys.js";
-import { canWrite, getJson, sendRequest } from "../api.js";
-import { createActionButton, createWriteButton } from "../components/form.js";
+import { getJson, isOwner, sendRequest } from "../api.js";
+import { createOwnerActionButton, createWriteButton } from "../components/form.js";
 import {
   createAmountColumn,
   createApiLoader,
@@ -90,9 +90,9 @@ const INVITATION_COLUMNS = [
   { title: "State", render: ({ state }) => createBadge(state) },
   { title: "Note", style: "prose", render: ({ message }) => message },
   createButtonColumn(({ id, state, received, invitation }) => [
-    invitation && createCopyButton(invitation),
+    invitation && createCopyButton(formatInvitation(invitation)),
     (state === "open" || received) &&
-      createActionButton(received ? "Remove" : "Revoke", () => sendRequest("DELETE", `/v1/invitations/${id}`)),
+      createOwnerActionButton(received ? "Remove" : "Revoke", () => sendRequest("DELETE", `/v1/invitations/${id}`)),
   ]),
 ];
 
@@ -137,7 +137,7 @@ export function createTrustlinesView() {
   return [
     createPageHeading(
       "Trustlines",
-      createWriteButton("Many firms from a file", () => location.assign("#/import/firms")),
+      isOwner() && createWriteButton("Many firms from a file", () => location.assign("#/import/firms")),
       createAcceptButton(),
       createInviteButton(),
     ),
@@ -145,7 +145,7 @@ export function createTrustlinesView() {
     createCard(
       "Invitations",
       createList({
-        load: createApiLoader("/v1/invitations", { include_text: canWrite() }),
+        load: createApiLoader("/v1/invitations", { include_text: isOwner() }),
         columns: INVITATION_COLUMNS,
       }),
     ),

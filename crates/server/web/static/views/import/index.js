@@ -1,5 +1,6 @@
 // The kinds of file that the page imports.
 
+import { isOwner } from "../../api.js";
 import { createTabs } from "../../components/tabs.js";
 import { createPageHeading } from "../../dom.js";
 import { createAccountImport } from "./accounts.js";
@@ -12,11 +13,11 @@ export function createImportView(tab) {
   const panels = {
     Invoices: createInvoiceImport,
     "Bank statement": createBankImport,
-    "Firms and limits": createAccountImport,
+    ...(isOwner() && { "Firms and limits": createAccountImport }),
   };
   return [
     createPageHeading("Import"),
     createSourceCard(),
-    createTabs(panels, tab === "firms" ? "Firms and limits" : undefined),
+    createTabs(panels, tab === "firms" && isOwner() ? "Firms and limits" : undefined),
   ];
 }

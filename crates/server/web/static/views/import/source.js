@@ -1,7 +1,7 @@
 // The source of this firm's receivables, and the invoices that it keeps out of set-offs.
 
 import { getJson, sendJson } from "../../api.js";
-import { createFormButton } from "../../components/form.js";
+import { createFormButton, createOwnerFormButton } from "../../components/form.js";
 import { createLiveRegion } from "../../components/live-region.js";
 import { showToast } from "../../components/toast.js";
 import { createBox, createCard, createNote } from "../../dom.js";
@@ -33,7 +33,7 @@ function createSourceButton({ source }) {
     ],
     submitLabel: "Save",
   };
-  return createFormButton(content.title, content, (values) => sendJson("PUT", "/v1/source", values));
+  return createOwnerFormButton(content.title, content, (values) => sendJson("PUT", "/v1/source", values));
 }
 
 function createExclusionButton() {
