@@ -7,3 +7,85 @@ Correctable lifts have run on one machine and in the simulator, but never across
 machines can answer this: at 40,000 firms, how long does each phase take on each machine, what do the cores do meanwhile, and
 why are the last machines last? The smallest network that answers it is the one of the targets, 100 machines with two cores, because
 400 processes already saturate such a machine.
+
+## Method
+
+100 virtual machines with two cores, a 20 ms round trip, and 40,000 processes with 300,000 trustlines. The traffic passes through a tunnel
+process on the same cores. Commit ab8b9d68, whose clearing is that of 15a433ea. All runs used the same machines, in the order A, 0.4.0, B, C.
+
+```sh
+sinbrook testnet generate hubs --amounts-by-size --firms 40000 --backlog-per-firm 8 --seed 4701 --output-directory workload
+sinbrook testnet run workload --directory network --hosts hosts.txt --host-index INDEX --target-percent 99 --report report.json
+```
+
+Run C adds `--live-rate 150 --live-seconds 90`. The report's `time_use` has each machine's samples. A machine has *finished* a phase once it has done
+90% of its own part. The first plan is the planning of the first 45 s, because later batches plan again. Nodes are polled every 5 s, so each time is
+uncertain by about 2 s. In run A, `perf record -a -g` also sampled five machines during the first 25 s.
+
+## The table
+
+| | A | B | C, with invoices | 0.4.0 |
+|---|---|---|---|---|
+| **To 90% of the optimum** | **67 s** | **91 s** | About 90 s | **45 s** |
+| The limit for these messages; for the fewest messages | 26 s; 4 s | 31 s; 4 s | | 22 s; 4 s |
+| To 99% | 97.2% after 150 s | 98.0% after 130 s | | 141 s |
+| Messages per trustline until 90% | 29.1 | 33.7 | | 24.2 |
+| Connecting all trustlines, before the clock starts | 148 s | 97 s | 86 s | 61 s |
+| The first plan: half of the machines, 90%, the last | 23, 23, 31 s | 24, 27, 35 s | 33, 34, 39 s | |
+| Walks, until the run was stopped | 123, 125, 132 s | 112, 113, 114 s | 98, 99, 100 s | |
+| Lifts | 67, 70, 83 s | 92, 95, 98 s | 53, 54, 57 s | |
+| An invoice: the median, the slowest 1% | | | 30 ms, from 303 ms | |
+| Cores until 90%: idle, waiting for other nodes | **40%** | **48%** | **53%** | |
+| Waiting for the disk | 2% | 2% | 2% | |
+| Taken by the hypervisor | 12% | 12% | 12% | |
+| The nodes, with their system calls | 13% | 12% | 10% | |
+| The harness | 2% | 2% | 2% | |
+| The tunnel, the kernel's workers and the machine's services | 31% | 24% | 21% | |
+| The last machine of the first plan | A hub with 3,334 trustlines | The same | The same | |
+| The last machine of the lifts | The slowest: 58% taken, 3% idle | An ordinary one, 55% idle | | |
+
+P1 to P4 held in every run, and so did P5 in A, B and 0.4.0. Run C was stopped before P5 was due. Its shares cover the whole run.
+
+The profile splits the first 25 s of three ordinary machines, and of the one that has only the hub with 10,000 trustlines:
+
+| Percent of both cores | Ordinary | The hub's |
+|---|---|---|
+| Computing in the engine | 7 to 8 | 11 |
+| Its wakeups and other system calls | 4 to 5 | 4 |
+| Sending and receiving: TLS and TCP | 2 to 3 | 6 |
+| Sending and receiving: the tunnel and the kernel's workers | 22 to 24 | 41 |
+| Disk: writes and syncs | 1 | 1 |
+| The harness and the HTTP threads | 4 to 5 | 0 |
+| The machine's memory scanner | 15 to 16 | 1 |
+| Idle | 39 to 44 | 37 |
+
+**The limit.** In the first 10 s the median machine is only 14 to 19% idle, and the network carries 300,000 to 320,000 messages a second. I take 330,000 as its capacity.
+Run A's 8.7 million messages then need 26 s. Any protocol needs one message each way on each trustline, and four for each lift hop. With
+the 180,000 hops of run C, that is 1.3 million messages, or 4 s. A hub's core is a second limit: the largest one computed for 21 s until 90% in run A.
+
+**The long tail is short.** 90% of the machines end a phase within 4 s of the median, and the last one within 13 s more. Loops cross many machines, so all of them
+wait together. The last machine of the first plan has more work, and that of the lifts is a slower machine or none in particular.
+
+## What they wait for
+
+After the first 20 s the rate falls from 300,000 to under 80,000 messages a second, and to 30,000 in run B, while the median machine is 50 to 70% idle. So the
+coordination bounds the run, not the machines. Three more runs changed its constants, one run each on the same machines:
+
+| Change | To 90% | Idle |
+|---|---|---|
+| None (A and B) | 67 and 91 s | 40 and 48% |
+| Walks start eight times as often (`WALK_INTERVAL_HOPS` 1,000) | 91 s | 41% |
+| Less pacing (`PACING_GAIN` 2, `ADMISSION_DELAY` 32 ms in the pacer) | 56 s | 35% |
+| Both, and busy hosts end no new walk (`NEW_WALK_DEPTH` 0) | 83% after 96 s | 48% |
+
+I expected too few walks. That was wrong: more walks clear less. In the last run the hub's machine sent a steady 1,200 to 1,600 messages of walks a second from 40 to 70 s
+with a third of its time idle, while the network sent twice as many `busy` messages and finished 30% fewer lifts. That points at the hubs, which pace themselves by
+`FRAMES_PER_WALK` and send walks back, but no run has isolated it. Run B also stood at 88 to 90% from 70 s until a timer released it at 93 s; which timer is not traced.
+
+## What stands in the way
+
+1. **Correctable lifts are slower than 0.4.0 at this size,** by 1.5 and 2 times against its one run. On one machine and in the simulator they are not.
+2. Walks wait at hubs and at slow machines while most cores are idle. Removing all idle time would give 26 to 31 s.
+3. Below that, only fewer messages help. A message costs about twice as much in the tunnel as in the engine, so the engine's CPU time matters little here.
+4. Connecting takes 1.4 to 2.4 times as long as in 0.4.0. In runs A and B the rest belonged to the machine of a hub with 2,501 trustlines.
+5. The slowest 1% of the invoices spend 223 of their 490 ms at the peer. The target for that percentile is 100 ms.
