@@ -32,8 +32,8 @@ pub(crate) struct Lift {
     pub unlock_time: Option<Time>,
     /// Among honest nodes the lift can no longer commit, but a failure downstream delays the abort.
     pub is_unlocked: bool,
-    /// The reveal timeout has ended early: a poll has come from downstream, or the initiator's reservation has returned
-    /// while its trustline synced.
+    /// No reveal is in time any more: a poll has come from downstream, or the initiator's reservation has returned while
+    /// its trustline synced, or has not returned by the timeout.
     pub is_stalled: bool,
     /// The lift counts against its neighbour's quota once it is inactive. The history that an old disk replays does not,
     /// because each of its commits must meet its other edge.

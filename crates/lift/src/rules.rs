@@ -103,7 +103,8 @@ impl Lift {
     fn must_abort(&self, now: Time) -> bool {
         let schedule = &self.record.schedule;
         let has_refused = !self.is_recovered() && !self.knows_downstream();
-        let has_missed_reveal = !self.is_recovered() && self.is_unrevealed_initiator() && !self.is_reveal_in_time(now);
+        // Until the reservation has returned here, it may have returned to a clone of this process, which reveals.
+        let has_missed_reveal = self.has_missed_reveal(now) && self.record.get_edge(Upstream).is_some();
         let has_poll_ended = schedule.is_last() && self.is_abort_requested() && self.has_peer_polled(Downstream);
         self.has_peer_aborted(Downstream) || has_refused || has_missed_reveal || has_poll_ended
     }
@@ -146,7 +147,7 @@ impl Lift {
             Upstream => self.is_stalled.then_some(Signal::Poll),
             // An initiator cannot have revealed without that edge, and an intermediary forgets it only after a refused offer.
             Downstream if self.lacks_upstream => Some(Signal::Cancel),
-            Downstream if is_initiator => None,
+            Downstream if is_initiator => self.has_missed_reveal(now).then_some(Signal::Cancel),
             Downstream if self.is_cancelled() => Some(Signal::Cancel),
             Downstream => {
                 let starts_poll = self.record.schedule.is_first() && !self.is_reveal_in_time(now);
@@ -205,6 +206,10 @@ impl Lift {
     /// An initiator without a stored reveal has no cutoff, because a commit shows that it has lost its disk.
     fn is_past_forward_cutoff(&self) -> bool {
         self.record.age.elapsed >= self.record.schedule.get_forward_cutoff() && !self.is_unrevealed_initiator()
+    }
+
+    pub fn has_missed_reveal(&self, now: Time) -> bool {
+        !self.is_recovered() && self.is_unrevealed_initiator() && !self.is_reveal_in_time(now)
     }
 
     fn is_unrevealed_initiator(&self) -> bool {

@@ -64,6 +64,7 @@ impl Participant {
         if lift.record.verdict.is_some() {
             return;
         }
+        lift.is_stalled |= lift.has_missed_reveal(now);
         let is_new_reveal =
             lift.find_reveal(now).is_some_and(|secret| lift.record.revealed_secret.replace(secret).is_none());
         lift.record.verdict = match lift.is_past_deadline() {

@@ -200,7 +200,6 @@ fn neighbour_causes_a_bounded_number_of_records_but_history_is_kept() {
 
 /// Both fixtures have the same key, seed and inputs until they part, as two clones of a running virtual machine do.
 #[test]
-#[should_panic(expected = "bug 803")]
 fn clones_of_a_running_initiator_that_each_reach_one_neighbour_settle_both_edges_alike() {
     let [mut upstream_clone, mut downstream_clone] = [0, 0].map(Fixture::start_lift);
     upstream_clone.disconnect_links(&[DOWNSTREAM]);
@@ -212,5 +211,5 @@ fn clones_of_a_running_initiator_that_each_reach_one_neighbour_settle_both_edges
     downstream_clone.run_for(REVEAL_TIMEOUT);
     downstream_clone.receive_signal(DOWNSTREAM, commit);
     let outcomes = [upstream_clone.settlements[&UPSTREAM], downstream_clone.settlements[&DOWNSTREAM]];
-    assert_eq!(outcomes[0], outcomes[1], "bug 803: the firm is split");
+    assert_eq!(outcomes[0], outcomes[1], "the firm is split");
 }

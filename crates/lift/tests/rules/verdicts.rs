@@ -78,11 +78,13 @@ fn first_node_polls_instead_of_accepting_a_late_reveal() {
 
 #[test]
 fn poll_from_downstream_travels_upstream_and_ends_the_reveal_timeout() {
-    let [initiator, mut first, second] = [0, 1, 2].map(|position| {
+    let [mut initiator, mut first, second] = [0, 1, 2].map(|position| {
         let mut node = Fixture::start_lift(position);
         node.receive_signal(DOWNSTREAM, Poll);
         node
     });
+    assert_eq!(initiator.get_signals(), [None, Some(Cancel)]);
+    initiator.reserve_edge(UPSTREAM);
     assert!(initiator.has_aborted());
     assert_eq!(second.get_signals(), [Some(Poll), None]);
     first.disconnect_links(&[DOWNSTREAM]);
