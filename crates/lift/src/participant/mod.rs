@@ -117,7 +117,10 @@ impl Participant {
     /// Returns whether this run has started a lift that it can still reveal.
     pub fn has_unrevealed_lift(&self) -> bool {
         self.table.iter_active().any(|(_, lift)| {
-            lift.secret.is_some() && !lift.is_stalled && lift.record.revealed_secret.is_none() && lift.record.verdict.is_none()
+            lift.secret.is_some()
+                && !lift.is_stalled
+                && lift.record.revealed_secret.is_none()
+                && lift.record.verdict.is_none()
         })
     }
 

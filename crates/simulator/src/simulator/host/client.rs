@@ -83,7 +83,11 @@ impl Host {
 
     pub(super) fn submit(&mut self, index: usize) {
         let submission = &mut self.submissions[index];
-        if matches!(submission.reply, Reply::Pending | Reply::Answered(Err(_))) {
+        let is_lost_opening = submission.document.get_kind() == ledger::DocumentKind::Open
+            && self.neighbours[submission.slot as usize].head_before_loss.is_some();
+        if submission.reply == Reply::Pending
+            || (matches!(submission.reply, Reply::Answered(Err(_))) && !is_lost_opening)
+        {
             return;
         }
         match (&mut self.node, self.neighbours[submission.slot as usize].link) {
