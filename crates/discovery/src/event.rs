@@ -81,8 +81,8 @@ pub enum DiscoveryOutput {
         amount: Amount,
         /// The number of edges on the loop, at least 3.
         hop_count: u16,
-        /// How long the faster of the walk and the claim took around the loop, or more if the first edge's lifts keep
-        /// failing. The lift's timeout grows with it.
+        /// How long the faster of the walk and the claim took around the loop, or more if its lifts keep failing or this
+        /// node's disk is slow. The lift's timeout grows with it.
         claim_duration: Duration,
     },
 }

@@ -189,6 +189,7 @@ impl BatchScheduler {
         self.joined_ids.truncate(MAX_JOINED_ID_COUNT - 1);
         self.joined_ids.push_front(batch.id);
         self.estimator.update_estimates();
+        context.median_invoice = self.estimator.get_estimates().median.map(|median| median.get_max_amount());
         if self.idle_end <= now {
             self.start_hold(context, now);
         }

@@ -54,6 +54,10 @@ pub const ROUTE_LIFETIME_HOPS: u32 = 8;
 /// A claim expires one share of this time later for each edge ahead of it, and at most by the second time for each.
 pub const CLAIM_EXPIRY_SPREAD: Duration = Duration::from_secs(20);
 pub const MAX_CLAIM_EXPIRY_STAGGER: Duration = Duration::from_millis(2500);
+/// A sync of its initiator counts up to this time. The claim expires that many syncs later, and counts as taking the third number of them.
+pub const MAX_SYNC_SECONDS: u8 = 30;
+pub const CLAIM_LIFETIME_SYNC_COUNT: u32 = 4;
+pub const CLAIM_SYNC_COUNT: u32 = 2;
 /// A link whose lift fails again is suspended for at most twice as long as before, plus this time.
 pub const SUSPENSION_INCREMENT: Duration = Duration::from_secs(10);
 /// On a link whose last suspension exceeded the first time, a claim counts as taking the second. Its lift thus has a reveal
@@ -75,12 +79,29 @@ pub const MIN_RELEASE_PERIOD: Duration = Duration::from_secs(30);
 pub const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// A longer pause of the node, or a longer wait for the reach, explains the expiry of all walks that were open during it.
 pub const MAX_WALK_DELAY: Duration = Duration::from_secs(15);
-/// A link leaves the plan once it has been a dead end for 1 to 1.5 times this long, after all honest reasons have ended. A
-/// lost claim causes dead ends too, and must time out first.
-pub const DEAD_END_TIMEOUT: Duration = Duration::from_secs(60);
-/// A node that pushes old excess floods that at this interval. It postpones the exclusion of a dead end by at most the second time.
-pub const PLANNING_INTERVAL: Duration = Duration::from_secs(40);
-pub const MAX_DEAD_END_TIME: Duration = Duration::from_secs(600);
-/// A link leaves the plan for this time, which doubles with each exclusion up to this many times. A commit halves it.
-pub const EXCLUSION_TIME: Duration = Duration::from_secs(60);
-pub const MAX_EXCLUSION_DOUBLING_COUNT: u32 = 6;
+/// A node with a dead end checks its links at the longer of these intervals. `journal/stalled-links.md` has the alternatives.
+pub const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+pub const STALL_CHECK_HOPS: u32 = 32;
+/// Each check adds 1 to the score of a stalled link up to the first number, which covers ordinary planning, and then its weight.
+/// The link leaves the plan at the second number, and returns with the third.
+pub const STALL_GRACE_SCORE: f64 = 10.0;
+pub const MAX_STALL_SCORE: f64 = 16.0;
+pub const PROBATION_STALL_SCORE: f64 = 13.0;
+/// The weight is the stalled amount in units of this many median invoices, plus the minimum and up to the maximum.
+pub const STALL_UNIT: f64 = 8.0;
+pub const MIN_STALL_WEIGHT: f64 = 0.06;
+pub const MAX_STALL_WEIGHT: f64 = 8.0;
+/// The score falls by this for each interval in which the link is not stalled.
+pub const STALL_DECAY: f64 = 0.1;
+/// A node whose excess has moved for the first time floods `Planning` at the second interval.
+pub const MIN_SLOW_PLANNING_TIME: Duration = Duration::from_secs(5);
+pub const PLANNING_INTERVAL: Duration = Duration::from_secs(15);
+/// A series of those floods postpones exclusions by at most the first time, which leaves them enough of P5's 10 minutes, or
+/// before the node's first batch by the second.
+pub const MAX_PLANNING_DELAY: Duration = Duration::from_secs(150);
+pub const MAX_BACKLOG_PLANNING_DELAY: Duration = Duration::from_secs(600);
+/// A link leaves the plan for about this time, which doubles with each exclusion up to this many times. A commit halves it.
+pub const EXCLUSION_TIME: Duration = Duration::from_secs(8);
+pub const MAX_EXCLUSION_DOUBLING_COUNT: u32 = 8;
+/// After a lost or forged message, that time has doubled at least this often.
+pub const FAULT_DOUBLING_COUNT: u32 = 3;

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use sinbrook_ledger::{LinkId, Time};
+use rand::RngExt;
+use sinbrook_ledger::{Amount, LinkId, Time};
 
 use super::Search;
 use crate::config::*;
@@ -54,9 +55,18 @@ impl Search {
 
     /// Takes `link` out of the plan, so that the loops through its faulty peer are planned anew.
     pub fn exclude_link(&mut self, context: &mut Context, link: LinkId) {
+        let count = self.backoff.doubling_counts.entry(link).or_default();
+        *count = (*count).max(FAULT_DOUBLING_COUNT);
+        self.exclude_stalled_link(context, link);
+    }
+
+    /// Does the same for a link that may be honest, so for a short time at first. The time is random, so that the links of
+    /// one path return separately.
+    pub(super) fn exclude_stalled_link(&mut self, context: &mut Context, link: LinkId) {
         if !self.is_link_excluded(link) {
             let count = self.backoff.doubling_counts.entry(link).or_default();
-            self.backoff.exclusions.insert((context.now + EXCLUSION_TIME * (1 << *count), link));
+            let duration = EXCLUSION_TIME.mul_f64(context.random.random_range(0.5..1.5)) * (1 << *count);
+            self.backoff.exclusions.insert((context.now + duration, link));
             *count = (*count + 1).min(MAX_EXCLUSION_DOUBLING_COUNT);
             context.outputs.push_back(DiscoveryOutput::RefreshEpoch(link));
         }
@@ -77,10 +87,13 @@ impl Search {
         self.backoff.exclusions.iter().any(|&(_, excluded_link)| excluded_link == link)
     }
 
-    /// Takes a lift that has committed on `link`, which is thus no dead end and no longer fails.
-    pub(super) fn handle_commit(&mut self, context: &Context, link: LinkId) {
-        self.backoff.doubling_counts.entry(link).and_modify(|count| *count = count.saturating_sub(1));
-        self.dead_ends.remove_link(link);
+    /// Takes a lift that has committed `amount` on `link`. A small part of the link's plan does not shorten its exclusions.
+    pub(super) fn handle_commit(&mut self, context: &Context, link: LinkId, amount: Amount) {
+        let remaining_plan = context.planner.get_outflow(link).abs();
+        self.stalls.handle_commit(link, amount, remaining_plan);
+        if amount >= remaining_plan {
+            self.backoff.doubling_counts.entry(link).and_modify(|count| *count = count.saturating_sub(1));
+        }
         self.links.update_state(&context.planner, link, |state| state.attempted_at = None);
         self.resume_link(context, link);
     }
@@ -121,6 +134,7 @@ impl Search {
     /// Returns to the plan and to the walks the links whose wait is over.
     pub(super) fn expire_backoff(&mut self, context: &mut Context) {
         for (_, link) in self.backoff.exclusions.extract_if(..=(context.now, LinkId(u32::MAX)), |_| true) {
+            self.stalls.handle_return(context.now, link);
             context.outputs.push_back(DiscoveryOutput::RefreshEpoch(link));
         }
         for (_, link) in self.backoff.retries.extract_if(..=(context.now, LinkId(u32::MAX)), |_| true) {

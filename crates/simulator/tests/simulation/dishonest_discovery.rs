@@ -161,6 +161,8 @@ fn claim_flood_stays_within_a_quota() {
             remaining_hop_count: 2,
             restore_count: 0,
             delay_seconds: 0,
+            sync_seconds: 0,
+            max_wait_ms: 0,
         })
     };
     let (quota, earlier_count) = (MAX_OPEN_RESERVATIONS as u64, count_messages(&simulation, 1, "probe"));
@@ -193,6 +195,8 @@ fn claim_that_has_not_gone_around_a_loop_starts_no_lift() {
             remaining_hop_count: hop_count.wrapping_sub(passed_count),
             restore_count: 0,
             delay_seconds: 0,
+            sync_seconds: 0,
+            max_wait_ms: 0,
         });
         // A node that has started a claim initiates its lift when it receives it again.
         for message in [build_probe(1), claim.clone(), claim] {
@@ -269,6 +273,8 @@ fn mutate_field(message: &mut DiscoveryMessage, random: &mut Xoshiro256PlusPlus)
         (DiscoveryMessage::Batch(batch), 6..9) => batch.estimates.near_limit_percent = value as u8,
         (DiscoveryMessage::Discard(_, amount), _) => *amount = Amount(value),
         (DiscoveryMessage::Claim(claim), 6) => claim.restore_count = value as u16,
+        (DiscoveryMessage::Claim(claim), 7) => claim.sync_seconds = value as u8,
+        (DiscoveryMessage::Claim(claim), 8) => claim.max_wait_ms = value as u32,
         (DiscoveryMessage::Probe(probe), 0) => probe.depth = value as u16,
         (DiscoveryMessage::Probe(probe), 1) => probe.bottlenecks = vec![(value as u16, Magnitude(value as u16))],
         (DiscoveryMessage::Busy { pause_ms, .. }, _) => *pause_ms = value as u32,

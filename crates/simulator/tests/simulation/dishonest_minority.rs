@@ -38,6 +38,8 @@ pub enum Scenario {
     Reconnections,
     /// Ten minutes of invoices. The attackers also flood false batches.
     Trade,
+    /// The same, and they reset each connection every 20 s on average.
+    TradeWithReconnections,
 }
 
 fn assert_attackers_do_not_stop_clearing(scenario: Scenario, forge: Forgery) {
@@ -80,7 +82,8 @@ pub fn measure_score_under_attack(
     corrupt: impl Fn(&mut Simulation, u32),
 ) -> f64 {
     let mut options = GenerateOptions { seed, ..build_options(Shape::Uniform, firm_count as usize) };
-    if scenario == Scenario::Trade {
+    let is_trade = matches!(scenario, Scenario::Trade | Scenario::TradeWithReconnections);
+    if is_trade {
         (options.is_backlog_cleared, options.live_rate, options.live_seconds) =
             (true, Some(f64::from(firm_count) / 300.0), 600);
     }
@@ -97,12 +100,16 @@ pub fn measure_score_under_attack(
     let mut random = Random::seed_from_u64(0);
     let mut run_attack = |simulation: &mut Simulation| {
         for &attacker in &attackers {
-            for peer in simulation.get_peers(attacker).into_iter().filter(|_| scenario == Scenario::Reconnections) {
+            let is_reset = |_: &u32| match scenario {
+                Scenario::TradeWithReconnections => random.random_ratio(1, 4),
+                _ => scenario == Scenario::Reconnections,
+            };
+            for peer in simulation.get_peers(attacker).into_iter().filter(is_reset) {
                 let (start, kind) = (simulation.get_time() + SECOND, FaultKind::ResetConnection(attacker, peer));
                 simulation.add_fault(Fault { start, duration: Duration::ZERO, kind });
             }
             let mut message = build_steady_batch(random.random());
-            if matches!(scenario, Scenario::BacklogWithBatches | Scenario::Trade) && forge(&mut message, &mut random) {
+            if (is_trade || scenario == Scenario::BacklogWithBatches) && forge(&mut message, &mut random) {
                 inject_message(simulation, attacker, message);
             }
         }
@@ -333,6 +340,7 @@ define_forgery_tests! {
     forged_claim_hop_count: Backlog, Claim(claim) => claim.hop_count = value as u16;
     longest_claim_hop_count: Backlog, Claim(claim) => claim.hop_count = 2047;
     forged_claim_remaining_hop_count: Backlog, Claim(claim) => claim.remaining_hop_count = value as u16;
+    longest_sync_time: Trade, Claim(claim) => claim.sync_seconds = u8::MAX;
     forged_restore_count: Trade, Claim(claim) => claim.restore_count = value as u16;
     restore_count_of_zero: Trade, Claim(claim) => claim.restore_count = 0;
     forged_probe_walk_id: Backlog, Probe(probe) => probe.walk_id.0 ^= value as u64;

@@ -1,63 +1,203 @@
-//! One percent of the firms take part in planning, but return all excess. P5 must hold among the others.
+//! One percent of the firms take part in planning, but do not lift their plan. P5 must hold among the others, in trade.
+//!
+//! `ATTACK_TEST_SEED_COUNT` sets the number of workloads for each attack. See [`crate::dishonest_minority`] for the other variables.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use sinbrook_protocol::Amount;
-use sinbrook_protocol::discovery::{DiscoveryMessage, PlanMessage};
+use rand::RngExt;
+use sinbrook_protocol::discovery::{BatchKind, DiscoveryMessage, Magnitude, PlanMessage, RouteId};
 use sinbrook_protocol::wire::{Frame, Message};
-use sinbrook_simulator::simulator::{Direction, Simulation};
+use sinbrook_protocol::{Amount, Time};
+use sinbrook_simulator::simulator::{Direction, Interceptor};
 
+use crate::campaign::read_variable;
 use crate::debt_graph::assert_scores;
-use crate::dishonest_discovery::rewrite_messages_in_direction;
-use crate::dishonest_minority::{Scenario, measure_score_under_attack};
+use crate::dishonest_minority::{Forgery, Scenario, measure_score_under_attack};
 
-/// Derives an attacker's level on a link from the last level of its peer.
-type ForgeLevel = fn(i64) -> i64;
+/// What an attacker does with the plan.
+#[derive(Clone, Copy, Debug)]
+enum Attack {
+    /// Ignores each push, and so poses as a deficit.
+    KeepPushes,
+    /// Returns each push at once, at the level that the function derives from the peer's.
+    ReturnPushes(fn(i64) -> i64),
+    /// Plans honestly, but reports a dead end on each link.
+    PoseAsDeadEnd,
+    /// Plans honestly, and answers each probe with a report and a release.
+    ReleaseWalks,
+    /// Passes each claim on and forgets it, so it refuses the reservation that follows.
+    AbortLifts,
+}
 
-/// Makes `attacker` announce the result of `forge_level`, and return each push at once.
-fn return_all_pushes(simulation: &mut Simulation, attacker: u32, forge_level: ForgeLevel) {
+/// How an attacker tries to avoid its exclusion.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Evasion {
+    None,
+    /// It starts no false batches.
+    NoBatches,
+    /// It forges the id, the period and the estimates of each batch, floods `Planning`, and drops idle checks.
+    ForgedFloods,
+    /// It is honest for 20 s of each minute.
+    Intermittent,
+    /// It attacks on a third of its links, and takes another third every 40 s.
+    RotatingLinks,
+    /// It handles a tenth of each push honestly, so lifts commit on its links.
+    PartialAmounts,
+    /// It resets its connections every 20 s.
+    Reconnections,
+}
+
+const EVASIONS: [Evasion; 6] = [
+    Evasion::NoBatches,
+    Evasion::ForgedFloods,
+    Evasion::Intermittent,
+    Evasion::RotatingLinks,
+    Evasion::PartialAmounts,
+    Evasion::Reconnections,
+];
+
+impl Evasion {
+    fn is_attacking(self, now: Time, peer: u32) -> bool {
+        let seconds = now.0 / 1_000_000;
+        match self {
+            Self::Intermittent => seconds % 60 >= 20,
+            Self::RotatingLinks => (seconds / 40 + i64::from(peer)) % 3 == 0,
+            _ => true,
+        }
+    }
+}
+
+fn forge_flood(message: &mut DiscoveryMessage) -> bool {
+    match message {
+        DiscoveryMessage::Batch(batch) => {
+            (batch.id, batch.period_ms, batch.kind) = (!batch.id, u32::MAX, BatchKind::Partial);
+            (batch.estimates.median, batch.estimates.near_limit_percent) = (Some(Magnitude::MAX), 0);
+            true
+        }
+        _ => message.get_kind() != "idle_check",
+    }
+}
+
+fn build_interceptor(attack: Attack, evasion: Evasion) -> Interceptor {
+    // For each peer, the pushes that the attacker's node has not seen, and the peer's last level.
     let mut links: BTreeMap<u32, (Amount, i64)> = BTreeMap::new();
-    let intercept = move |_, direction, peer, frame: &mut Frame| {
+    let mut claim_ids = BTreeSet::new();
+    Box::new(move |now, direction, peer, frame: &mut Frame| {
         let (amount, peer_level) = links.entry(peer).or_default();
-        for message in &mut frame.messages {
-            match (direction, message) {
-                (Direction::Incoming, Message::Discovery(DiscoveryMessage::Plan(plan))) => {
-                    (*amount, *peer_level) = (*amount + std::mem::take(&mut plan.push), plan.level);
+        let is_attacking = evasion.is_attacking(now, peer);
+        let mut added_messages = Vec::new();
+        frame.messages.retain_mut(|message| {
+            let Message::Discovery(message) = message else { return true };
+            match (attack, direction, &mut *message) {
+                _ if !is_attacking => {}
+                (Attack::KeepPushes | Attack::ReturnPushes(_), Direction::Incoming, DiscoveryMessage::Plan(plan)) => {
+                    let honest_push = Amount(if evasion == Evasion::PartialAmounts { plan.push.0 / 10 } else { 0 });
+                    *amount += std::mem::replace(&mut plan.push, honest_push) - honest_push;
+                    *peer_level = plan.level;
                 }
-                (Direction::Outgoing, Message::Discovery(DiscoveryMessage::Plan(plan))) => {
+                (Attack::ReturnPushes(forge_level), Direction::Outgoing, DiscoveryMessage::Plan(plan)) => {
                     plan.level = forge_level(*peer_level);
+                }
+                (Attack::PoseAsDeadEnd, Direction::Outgoing, DiscoveryMessage::Report(_)) => {
+                    *message = DiscoveryMessage::Backtrack(RouteId(0));
+                }
+                (Attack::ReleaseWalks, Direction::Outgoing, DiscoveryMessage::Probe(_)) => return false,
+                (Attack::ReleaseWalks, Direction::Incoming, DiscoveryMessage::Probe(probe)) => {
+                    // The node passes the probe on and reports. It releases the walk when the probe arrives again.
+                    added_messages.push(DiscoveryMessage::Probe(probe.clone()));
+                }
+                (Attack::AbortLifts, Direction::Incoming, DiscoveryMessage::Claim(claim)) => {
+                    claim_ids.insert(claim.claim_id);
+                    added_messages.push(DiscoveryMessage::Release(claim.claim_id));
+                }
+                (Attack::AbortLifts, Direction::Outgoing, DiscoveryMessage::Release(id)) => {
+                    return !claim_ids.remove(id);
                 }
                 _ => {}
             }
+            evasion != Evasion::ForgedFloods || direction == Direction::Incoming || forge_flood(message)
+        });
+        frame.messages.extend(added_messages.into_iter().map(Message::Discovery));
+        match (attack, direction) {
+            _ if *amount == Amount::ZERO => {}
+            // The answer to a ping gives the attacker a frame for the return.
+            (Attack::ReturnPushes(_), Direction::Incoming) => frame.messages.push(Message::Ping),
+            (Attack::ReturnPushes(forge_level), Direction::Outgoing) => {
+                let (push, level) = (std::mem::take(amount), forge_level(*peer_level));
+                let plan = PlanMessage { push, level, size_sketch: u128::MAX, ..PlanMessage::default() };
+                frame.messages.push(Message::Discovery(DiscoveryMessage::Plan(plan)));
+            }
+            _ => *amount = Amount::ZERO,
         }
-        // The answer to a ping gives the attacker a frame for the return.
-        if direction == Direction::Incoming && *amount > Amount::ZERO {
-            frame.messages.push(Message::Ping);
-        }
-        if direction == Direction::Outgoing && *amount > Amount::ZERO {
-            let (push, level) = (std::mem::take(amount), forge_level(*peer_level));
-            let plan = PlanMessage { push, level, size_sketch: u128::MAX, ..PlanMessage::default() };
-            frame.messages.push(Message::Discovery(DiscoveryMessage::Plan(plan)));
-        }
+    })
+}
+
+/// Returns the score of the honest firms after trade.
+fn measure_score(seed: u64, firm_count: u32, attack: Attack, evasion: Evasion) -> f64 {
+    let (scenario, forge): (_, Forgery) = match evasion {
+        Evasion::NoBatches => (Scenario::Trade, |_, _| false),
+        Evasion::ForgedFloods => (Scenario::Trade, |message, random| {
+            if random.random_ratio(1, 3) {
+                *message = DiscoveryMessage::Planning;
+            }
+            forge_flood(message)
+        }),
+        Evasion::Reconnections => (Scenario::TradeWithReconnections, |_, _| true),
+        _ => (Scenario::Trade, |_, _| true),
     };
-    simulation.set_interceptor(attacker, Some(Box::new(intercept)));
+    measure_score_under_attack(seed, firm_count, scenario, forge, |simulation, attacker| {
+        simulation.set_interceptor(attacker, Some(build_interceptor(attack, evasion)));
+    })
 }
 
-/// Returns the score of the honest firms in trade.
-pub fn measure_score_with_returned_pushes(seed: u64, firm_count: u32, forge_level: ForgeLevel) -> f64 {
-    measure_score_under_attack(
-        seed,
-        firm_count,
-        Scenario::Trade,
-        |_, _| true,
-        |simulation, attacker| {
-            return_all_pushes(simulation, attacker, forge_level);
-        },
-    )
+/// Asserts P5 among 300 firms for each of `evasions` and, by default, `seed_count` workloads.
+#[track_caller]
+fn assert_attack_fails(attack: Attack, evasions: &[Evasion], seed_count: u64) {
+    let (first_seed, firm_count) = (read_variable("ATTACK_TEST_SEED", 1), read_variable("ATTACK_TEST_FIRMS", 300));
+    assert_scores(evasions, read_variable("ATTACK_TEST_SEED_COUNT", seed_count), |evasion, index| {
+        measure_score(first_seed + index, firm_count as u32, attack, evasion)
+    });
 }
 
-fn assert_others_clear(forge_level: ForgeLevel) {
-    assert_scores(&[50], 21, |firm_count, seed| measure_score_with_returned_pushes(seed, firm_count, forge_level));
+#[test]
+fn firms_that_keep_every_push_do_not_stop_the_others() {
+    assert_attack_fails(Attack::KeepPushes, &[Evasion::None], 10);
+}
+
+#[test]
+fn firms_that_keep_pushes_and_adapt_do_not_stop_the_others() {
+    assert_attack_fails(Attack::KeepPushes, &EVASIONS, 1);
+}
+
+#[test]
+fn firms_that_return_every_push_from_just_above_do_not_stop_a_large_network() {
+    assert_attack_fails(Attack::ReturnPushes(|level| level + 25), &[Evasion::None], 6);
+}
+
+#[test]
+fn firms_that_return_pushes_and_adapt_do_not_stop_the_others() {
+    assert_attack_fails(Attack::ReturnPushes(|level| level + 25), &EVASIONS, 1);
+}
+
+#[test]
+fn firms_that_pose_as_dead_ends_and_forge_floods_do_not_stop_the_others() {
+    assert_attack_fails(Attack::PoseAsDeadEnd, &[Evasion::ForgedFloods], 2);
+}
+
+#[test]
+fn firms_that_report_and_release_every_walk_do_not_stop_the_others() {
+    assert_attack_fails(Attack::ReleaseWalks, &[Evasion::None], 2);
+}
+
+#[test]
+fn firms_that_abort_every_lift_do_not_stop_the_others() {
+    assert_attack_fails(Attack::AbortLifts, &[Evasion::None], 2);
+}
+
+fn assert_others_clear(forge_level: fn(i64) -> i64) {
+    assert_scores(&[50], 21, |firm_count, seed| {
+        measure_score(seed, firm_count, Attack::ReturnPushes(forge_level), Evasion::None)
+    });
 }
 
 #[test]
@@ -79,14 +219,4 @@ fn firms_that_return_every_push_from_just_above_their_creditors_do_not_stop_the_
 fn firms_that_return_every_push_without_rising_do_not_stop_the_others() {
     assert_others_clear(|_| 100);
     assert_others_clear(|_| 1_000_000_000);
-}
-/// Returns the score of the honest firms in trade, beside attackers that ignore each push and so pose as deficits.
-pub fn measure_score_with_kept_pushes(seed: u64, firm_count: u32) -> f64 {
-    let keep_pushes = |simulation: &mut Simulation, attacker| {
-        rewrite_messages_in_direction(simulation, attacker, Direction::Incoming, |message| match message {
-            DiscoveryMessage::Plan(plan) => vec![DiscoveryMessage::Plan(PlanMessage { push: Amount::ZERO, ..plan })],
-            _ => vec![message],
-        });
-    };
-    measure_score_under_attack(seed, firm_count, Scenario::Trade, |_, _| true, keep_pushes)
 }

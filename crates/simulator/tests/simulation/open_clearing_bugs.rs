@@ -9,7 +9,6 @@ use sinbrook_protocol::Amount;
 use sinbrook_simulator::simulator::{FaultKind, build_invoice};
 
 use crate::debt_graph::*;
-use crate::dishonest_planning::{measure_score_with_kept_pushes, measure_score_with_returned_pushes};
 use crate::invariants::{REST_TIMEOUT, has_resolved_all};
 use crate::support::{DEBT, MINUTE, SECOND, SimulationExt};
 
@@ -33,7 +32,6 @@ fn long_loops_on_very_slow_links_converge_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "bug 511")]
 fn loop_through_a_disk_with_syncs_of_twenty_seconds_clears() {
     let percent = find_min_score(12, |seed| {
         let edges = list_ring_edges(0..8);
@@ -60,21 +58,6 @@ fn slow_disk_holds_the_other_edges_for_at_most_ten_seconds() {
     };
     let duration = (0..20).map(find_longest_reservation).max().unwrap();
     assert!(duration <= 10 * SECOND, "bug 514: {duration:?}");
-}
-
-#[test]
-#[should_panic(expected = "bug 515")]
-fn firms_that_return_every_push_from_just_above_do_not_stop_a_large_network() {
-    // About one seed in ten misses P5.
-    let scores = (1..=60).into_par_iter().map(|seed| measure_score_with_returned_pushes(seed, 300, |level| level + 25));
-    assert_eq!(scores.find_any(|&percent| percent < 90.0), None, "bug 515");
-}
-
-#[test]
-#[should_panic(expected = "bug 516")]
-fn firms_that_keep_every_push_do_not_stop_the_others() {
-    let percent = find_min_score(10, |seed| measure_score_with_kept_pushes(seed, 300));
-    assert!(percent >= 90.0, "bug 516: {percent:.1}%");
 }
 
 #[test]

@@ -70,16 +70,13 @@ fn pause_during_the_walk_or_the_claim_does_not_delay_the_release_after_a_failure
 }
 
 #[test]
-#[should_panic(expected = "bug 518")]
 fn pauses_during_both_the_walk_and_the_claim_do_not_delay_the_release_after_a_failure() {
     let first_lead_times = (1..=30).into_par_iter().map(|step_count| step_count * SECOND / 20);
     let count: usize = first_lead_times.map(|lead_time| count_unreleased_edges(&[lead_time, SECOND / 4])).sum();
     assert_eq!(count, 0, "bug 518: edges between running firms are reserved after 10 s");
 }
 
-/// Each failed lift extends the reveal timeout of the next one.
 #[test]
-#[should_panic(expected = "bug 514")]
 fn retried_lift_through_a_slow_disk_holds_the_other_edges_for_at_most_ten_seconds_and_two_syncs() {
     let count_late_edges = |seed: u64| {
         let (hop_count, sync_time) = (4 + (seed % 9) as u16, SECOND + (seed % 31) as u32 * SECOND / 10);

@@ -455,13 +455,11 @@ fn no_amount_is_provisional_after_the_last_cut_off_of_seed_78000620() {
 }
 
 #[test]
-#[should_panic(expected = "have timers")]
 fn network_of_seed_78002925_falls_silent() {
     run_small_seed(78_002_925, Severity::BlockedKeys);
 }
 
 #[test]
-#[should_panic(expected = "P5")]
 fn network_of_seed_50001588_clears_90_percent() {
     run_small_seed(50_001_588, Severity::BlockedKeys);
 }

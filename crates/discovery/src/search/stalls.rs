@@ -1,0 +1,105 @@
+//! Stalled links: a plan that leads to a dead end for longer than honest planning explains.
+//!
+//! A firm that plans amounts and never lifts them strands whole paths, and no node on them can tell which link is the
+//! dishonest one. But that link carries the sum of the stranded amounts, and stalls again whenever it returns. So each
+//! link has a score that grows with its stalled amount, outlasts the link's epochs, and falls with commits. The dishonest link
+//! then tends to leave the plan first and for longest. Later lifts repair the exclusion of an honest one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use sinbrook_ledger::{Amount, LinkId, Time};
+
+use super::Search;
+use crate::Context;
+use crate::config::*;
+
+/// The scores of one node's links, in units of one check.
+#[derive(Debug, Default)]
+pub(super) struct Stalls {
+    /// Each score, with the time from which it decays.
+    scores: BTreeMap<LinkId, (f64, Time)>,
+    /// The next check, while the node has a dead end.
+    check_at: Option<Time>,
+    /// The start of the current series of `Planning` floods, and its last flood.
+    planning_times: (Time, Time),
+}
+
+impl Stalls {
+    /// Lowers the score of `link` by the share of its plan that a lift of `amount` has committed.
+    pub fn handle_commit(&mut self, link: LinkId, amount: Amount, remaining_plan: Amount) {
+        let remaining_share = remaining_plan.0 as f64 / (remaining_plan.0 as f64 + amount.0 as f64);
+        self.scores.entry(link).and_modify(|(score, _)| *score *= remaining_share);
+    }
+
+    /// Takes the end of an exclusion of `link`, during which its score has not decayed.
+    pub fn handle_return(&mut self, now: Time, link: LinkId) {
+        self.scores.entry(link).and_modify(|(_, time)| *time = now);
+    }
+
+    pub fn poll_timeout(&self, context: &Context) -> Option<Time> {
+        self.check_at.map(|time| time.max(get_wait_end(context)))
+    }
+
+    /// Returns whether slow planning explains dead ends. A neighbour can forge the floods, so they do for a limited time.
+    fn poll_planning(&mut self, context: &Context) -> bool {
+        let (start, last_flood) = &mut self.planning_times;
+        if context.planning_at - *last_flood > MAX_PLANNING_DELAY || context.now < context.hold.end {
+            *start = context.now;
+        }
+        *last_flood = context.planning_at;
+        let max_delay = if has_had_batch(context) { MAX_PLANNING_DELAY } else { MAX_BACKLOG_PLANNING_DELAY };
+        context.now < (context.planning_at + 2 * PLANNING_INTERVAL).min(*start + max_delay)
+    }
+
+    /// Counts a check at which `link` is stalled. The usual `interval` between two is no pause. Returns whether it must leave the plan.
+    fn add_check(&mut self, now: Time, interval: Duration, link: LinkId, weight: f64) -> bool {
+        let (score, time) = self.scores.entry(link).or_insert((0.0, now));
+        *score = (*score - STALL_DECAY * (now - (*time + 3 * interval)).div_duration_f64(interval)).max(0.0);
+        *score += if *score < STALL_GRACE_SCORE { 1.0 } else { weight };
+        *time = now;
+        let has_reached_limit = *score >= MAX_STALL_SCORE;
+        if has_reached_limit {
+            *score = PROBATION_STALL_SCORE;
+        }
+        has_reached_limit
+    }
+}
+
+fn has_had_batch(context: &Context) -> bool {
+    context.hold.end != Time::default()
+}
+
+/// Returns the time until which the node itself makes excess or walks wait.
+fn get_wait_end(context: &Context) -> Time {
+    context.hold.end.max(context.planner.get_negligible_end()).max(context.get_search_time())
+}
+
+impl Search {
+    /// Scores the links that are dead ends if a check is due, and schedules the next one.
+    pub(super) fn check_stalls(&mut self, context: &mut Context) {
+        let (now, is_planning) = (context.now, self.stalls.poll_planning(context));
+        let interval = STALL_CHECK_INTERVAL.max(context.congestion.get_hop_time() * STALL_CHECK_HOPS);
+        if self.stalls.poll_timeout(context).is_some_and(|time| time <= now) {
+            self.stalls.check_at = None;
+            for link in self.links.dead_ends.clone() {
+                // A loop whose lifts fail has dead ends until its next attempt.
+                let is_retried = self.links.get_state(link).attempted_at.is_some_and(|time| now < time + MAX_WAIT);
+                let amount = context.planner.get_outflow(link).abs().0 as f64;
+                let weight = context.median_invoice.map_or(1.0, |median| amount / median.0 as f64 / STALL_UNIT);
+                let weight = if is_planning { 0.0 } else { (MIN_STALL_WEIGHT + weight).min(MAX_STALL_WEIGHT) };
+                if !is_retried && self.stalls.add_check(now, interval, link, weight) {
+                    self.exclude_stalled_link(context, link);
+                    self.reset_outlying_level(context);
+                }
+            }
+        }
+        // A backlog that has never made the node rise has no alternative, and may be a loop that is too long for a lift.
+        if self.links.dead_ends.is_empty() || (context.planner.get_level() == 0 && !has_had_batch(context)) {
+            self.stalls.check_at = None;
+        } else if self.stalls.check_at.is_none() {
+            self.stalls.check_at = Some(now + interval.mul_f64(context.random.random_range(0.5..1.5)));
+        }
+    }
+}
