@@ -41,7 +41,7 @@ The random runs found nothing. Every find came from asking what 0.4.0's side fil
 | A node that listens behind NAT never came back from an empty ledger, and others answered 503 until a peer dialed | Fixed: every node writes `holders.json`, which lists the partners if there has never been a holder |
 | A restart ended the report that both ends had lost entries | Fixed: it lasts 30 days |
 
-These remain:
+These remained; [6202](bugs/6202.md) and [6203](bugs/6203.md) have since fixed the jump and the cursor:
 
 - After a lost ledger, a node saves nothing while two of its three holders are off, and one without a holder waits for `clearing on`.
 - Refusals are lost with the ledger. The clients had read all 536 of those in the feed before.
@@ -59,6 +59,14 @@ issuer's host anyway.
 P2 with lowered limits needed a rule without the node's own notion of "blocked": *an exposure may rise only to within the
 limit*. That one comparison after every entry covers limits that follow the balance down, and reservations of the opposite
 direction.
+
+### Logs with imports
+
+A second model of windows, caps, pending credits and posted days would have repeated about 1,500 lines of the ledger, and changed with each of its rules. Bounds
+without the items lose all precision at the first bilateral set-off, whose amount is in no entry. So the checker verifies a certificate: the ledger says which invoice each
+amount pays, and the checker keeps its own remainders, credits and set-offs, applies each statement itself, and must reach the ledger's balance, claims and provisional amount
+after every entry. It does not check windows, holds or the choice of invoices in such a log. Three changes of the ledger's statement rule (no excess as credit, `<` for the
+posted day, one set-off too few) were each detected within the first two random logs.
 
 ## The simulator
 

@@ -81,12 +81,36 @@ documented outcome only if its argument holds and the brief allows it. `protocol
 | 801, a night at the deadline | None. Deadlines that are a night apart would avoid it, at the cost of longer freezes | Allows it | Bug |
 | 801, a lift that has not aged | Holds for the restarted node, and there is none for the other two cases | Does not allow it, since the node was back in time | Bug |
 | 803, a disk copy | Holds. The second copy sees what one restored node with a cut link sees, also if its holders are beyond the cut | Has one node for each firm | Documented |
-| 803, clones of a running initiator | No longer holds. It needed an early verdict to release the other edges, which an unlock now does without one | The same | Bug |
+| 803, clones of a running initiator | No longer holds. It needed an early verdict to release the other edges, which an unlock now does without one | The same | [Fixed](bugs/803.md) |
 | 804, an aborted edge | Holds. P1 lets either end refuse any entry, and one edge of the loop must commit before the others | Promises P3 against failures, and a firm chooses its partners | Documented |
 | 804, backdating | Rests on old ledger versions, so it proves nothing about other protocols | | Bug |
 | 806, a frozen loop | Holds, by the two runs above | Allows two deadline periods | Documented |
 | 806, the silent node's own edges | Holds, by P1 | Counts from the healing, and that node never returns | Documented |
 | 806, two wrong clocks | None. The bug's file names a fix | | Bug |
+
+### Three more proofs
+
+| Case | The brief | Test of the outcome |
+|---|---|---|
+| 5203, a late commit on paid debt | Promises that no balance exceeds its limit, and that a lift changes no net position. Both hold if the signed claim counts for the position | `late_commit_on_paid_debt_leaves_` |
+| 805, what no holder has received | Promises only saved invoices, and allows no operator that is always there | `rollback_undoes_a_withdrawal_that_no_holder_` |
+| 611, lost keys and no phrase | Promises nothing to a firm that has lost every secret | `firm_with_a_lost_key_takes_the_log_` |
+
+**5203.** D owes C 100 and gives C no credit. A lift reserves that debt and stalls, and D pays the 100 at its bank, which no protocol can prevent. The arc cannot
+tell an honest abort from a liar whose other arc has committed ([802](bugs/802.md)), so it must accept the commit until its deadline, or a paused firm loses the
+amount. After the commit, D has given up 100 on its other edge and has paid 100, for a debt of 100. So C owes D 100, against a limit of zero. A protocol can put that into
+the balance, which breaks P2; drop it, which breaks P3; or keep it beside the balance. Leaving the payment unbooked is the third choice without a signature.
+Refusing the *announcement* until the lift ends would help only a debtor that then pays late, by up to a week after each honest failure. That gives up the
+release of the other edges within 10 s, which exists for those documents.
+
+**805.** In one run a node queues an invoice, stops and starts. In the other, its directory is copied at the same point, its owner withdraws the invoice or blocks a key while
+no partner is reachable, and the copy is put back. The directory, and all that any partner has received, are equal in both runs, so the node does the same in both. In the first it must send
+the invoice, since `queued` promises that without a person. To differ, the withdrawal would have to be refused while no partner is reachable, which is when it is needed. The same two
+runs cover a holder that has the decision and does not answer: a node that waited for it would stop, after each ordinary restart, for as long as a third firm is away.
+
+**611.** The node has only the firm's first public key. In one run, the firm once lost that key, replaced it with its partner's approval, issued a credit note, and then lost
+everything. In the other, the partner has drawn the second key itself. The first replacement has no signature of the lost key in either run, so both logs have the same
+distribution. A node that refuses the second log also refuses the first, and the honest firm never gets its trustline back. Only the owner's own accounts tell them apart.
 
 ## Correcting the age
 

@@ -1,6 +1,6 @@
 # After `--lost-key`, a partner can forge the firm's entries
 
-**Status:** Open for a firm without its phrase. With it, the [recovery record](../recovery-record.md) returns all keys.
+**Status:** With its phrase, a firm gets all keys from the [recovery record](../recovery-record.md). Without, this is a [documented outcome](../split-attribution.md#second-reading-of-the-proofs).
 
 **Found by:** The journal (by models).
 
@@ -17,6 +17,6 @@ It was reverted. To tell the two apart, the owner would have to list the lost pu
 dishonest sequencer could forge a follower's entries under the first key, because only the lost key can check their codes. What
 limits the harm: clearing is off until the owner confirms the recovery.
 
-**Test:** `firm_with_a_lost_key_refuses_entries_that_its_partner_has_forged`, expected to fail.
+**Test:** `firm_with_a_lost_key_takes_the_log_of_its_partner_and_sets_nothing_off_before_its_owner_confirms`.
 
 **Cost:** None.

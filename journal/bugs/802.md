@@ -1,6 +1,6 @@
 # A lying initiator takes the amount from a node that fails during the lift
 
-**Status:** Fixed for pauses, crashes and cut links. Open for a node that loses its disk, or gets an old one, during that lift.
+**Status:** Fixed for pauses, crashes, cut links, and a lost disk that the node knows of. Open for a node whose trustlines no record lists, and for an old disk that no holder or peer shows.
 
 **Found by:** The journal and the documents (by models).
 
@@ -11,10 +11,16 @@ keeps its payable.
 upstream arc sees exactly an honest abort, and the downstream arc an honest commit. The upstream arc aborted after 2 s of silence.
 
 **Fix:** The upstream arc only unlocks its reservations, and can still commit ([unlocked-reservations.md](../unlocked-reservations.md)).
-A node with a recovered lift and no record of forwarding it still answers Cancel with an abort, because it cannot tell a lost record from
-a reservation that arrived while it was down, which is the common case.
+A node with a recovered lift and no record of forwarding it answers Cancel with an abort. For a week after the evidence of a lost disk, it first waits
+until all of its trustlines have caught up, and only unlocks meanwhile.
 
-**Test:** `lying_initiator_takes_nothing_from_a_firm_that_pauses_or_crashes`. `lying_initiator_takes_nothing_from_a_firm_that_loses_its_disk`
-is expected to fail.
+| Not built | Why not |
+|---|---|
+| Wait after every restart | It would close the undetected old disk. But one absent partner would then keep the amount out of lifts for up to a week after each crash during a lift |
+| Name the downstream trustline in the upstream reservation | The claim travels downstream, so the upstream node cannot learn such a tag without one more message a hop |
+| Without a record, never abort before the deadline | One lost disk would then break the bound of 30 s |
+
+**Test:** `lying_initiator_takes_nothing_from_a_firm_that_pauses_or_crashes` and `lying_initiator_takes_nothing_from_a_firm_that_loses_its_disk`.
+`lying_initiator_takes_nothing_from_a_firm_without_a_recovery_record` is expected to fail.
 
 **Cost:** None without faults. On a one-way trustline, a stalled lift's amount stays out of other lifts until the failed node returns.

@@ -1,7 +1,7 @@
 # A dishonest neighbour aborts an edge, saves a refused document, hides entries or backdates invoices
 
-**Status:** The refused document is fixed, and backdating is bounded while the follower runs. An old prefix ends no earlier than the
-[recovery record](../recovery-record.md). The aborted edge is a [documented outcome](../split-attribution.md#second-reading-of-the-proofs). The rest is open.
+**Status:** The refused document is fixed, and backdating is bounded except in the catch-up after a lost disk, which is open. An old prefix ends no earlier than the
+[recovery record](../recovery-record.md). The aborted edge is a [documented outcome](../split-attribution.md#second-reading-of-the-proofs).
 
 **Found by:** The documents (by models).
 
@@ -31,3 +31,12 @@ Automatic disputes were rejected, because a bilateral set-off is part of the inv
 
 **Cost:** A liar still gets two limits of past days, beside those of the days within 24 hours of the follower's clock. An original that wakes after its
 copy has taken more than two limits needs a restart.
+
+## The first catch-up
+
+Every release that can still connect returns the follower's signature after a loss. So the count now covers the first catch-up too, except for the entries up to that
+signature, and for a log whose loss the follower knows of: a sequencer that has itself come back from a record may lack the signature.
+`sequencer_cannot_backdate_invoices_in_the_first_catch_up_of_a_run` passes. A restart no longer accepts a refused batch; a restore does.
+
+The follower writes each batch before it can compare the hash of that signature, so a liar can still replace the lost entries by backdated ones.
+`sequencer_cannot_backdate_the_entries_that_it_returns_to_a_lost_disk` is expected to fail. Closing that takes a first pass that only hashes them, and the signature in every record.

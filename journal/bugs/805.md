@@ -1,6 +1,6 @@
 # A rollback of the whole directory undoes decisions, and lost disks lose documents
 
-**Status:** Fixed by the [recovery record](../recovery-record.md), except for what no holder has received. The rest describes 0.4.0.
+**Status:** Fixed by the [recovery record](../recovery-record.md). What no holder has received is a [documented outcome](../split-attribution.md#second-reading-of-the-proofs). The rest describes 0.4.0.
 
 **Found by:** The documents (by models).
 
