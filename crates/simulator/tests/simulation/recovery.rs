@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use sinbrook_protocol::ledger::{DocumentBody, KeyPolicy, Operation};
+use sinbrook_protocol::ledger::{Document, DocumentBody, KeyPolicy, Operation, Setting};
 use sinbrook_protocol::recovery::{LOG_UPLOAD_DELAY, RecoveryMessage};
 use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_protocol::{Amount, Node};
@@ -325,4 +325,35 @@ fn old_record_with_replaced_entries_does_not_prevail_over_a_current_one() {
     HOLDERS[1..].iter().for_each(|&firm| simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), 6 * SECOND));
     simulation.run_for(MINUTE);
     assert_eq!(list_invoices(&simulation, OWNER, CUSTOMER), ["new"], "bug 6201");
+}
+
+/// The owner lists a queued invoice as refused, and loses its disk after `delay`. Meanwhile the customer queues a higher
+/// limit. Returns whether the invoice is saved.
+fn is_refused_invoice_saved_after_loss(delay: Duration) -> bool {
+    let mut simulation = build_network(0);
+    let build_limit = |limit: Amount| Document {
+        number: limit.to_string(),
+        body: DocumentBody::Amend(vec![Setting::AcceptedLimit(limit)]),
+    };
+    assert_eq!(simulation.post_document(CUSTOMER, OWNER, build_limit(CENT)), SAVED);
+    simulation.start_fault(FaultKind::Crash(CUSTOMER, CrashKind::Kill), SECOND / 2);
+    simulation.run_for(SECOND / 10);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("refused", LIMIT)), QUEUED);
+    assert!(simulation.run_until_condition(MINUTE, |simulation| !simulation.get_disk(OWNER).get_refusals().is_empty()));
+    simulation.run_for(delay);
+    simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::EmptyDisk), 10 * SECOND);
+    assert_eq!(simulation.post_document(CUSTOMER, OWNER, build_limit(LIMIT)), QUEUED);
+    simulation.run_for(MINUTE);
+    !list_invoices(&simulation, CUSTOMER, OWNER).is_empty()
+}
+
+#[test]
+fn refusal_reaches_the_holders_without_the_delay_of_other_changes() {
+    assert!(!is_refused_invoice_saved_after_loss(SECOND / 50));
+}
+
+#[test]
+#[should_panic(expected = "bug 6204")]
+fn refusal_is_listed_only_once_the_connected_holders_have_it() {
+    assert!(!is_refused_invoice_saved_after_loss(Duration::ZERO), "bug 6204: the refused invoice is saved");
 }

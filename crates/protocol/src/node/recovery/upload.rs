@@ -18,7 +18,7 @@ use crate::recovery::{
 use crate::storage::{Record, SETTING_PREFIX, Write, WriteBatch, format_setting_key, get_prefix_end};
 use crate::{Digest, LinkId, Time, wire};
 
-/// The shortest time between two uploads of changed settings, unless a barrier waits for them.
+/// The shortest time between two uploads of changed settings, unless a barrier waits or a document has ended.
 const UPLOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// A segment ends once it has this size, so that it delays no invoice on its connection for long.
 const SEGMENT_BYTES: usize = 32 << 10;
@@ -163,6 +163,12 @@ impl Node {
     pub(in crate::node) fn schedule_upload(&mut self, now: Time) {
         let changes = &mut self.recovery.changes;
         if !changes.unwritten_keys.is_empty() {
+            // Until the holders have a refusal, the loss of this disk would send its document again.
+            let prefix = format_setting_key(ENDED_SECTION, "");
+            let is_ending = |key: &ItemKey| matches!(key, ItemKey::Setting(key) if key.starts_with(&prefix));
+            if changes.unwritten_keys.iter().any(is_ending) {
+                changes.keys_due_at = Some(now);
+            }
             changes.keys.extend(std::mem::take(&mut changes.unwritten_keys));
             changes.keys_due_at.get_or_insert(changes.last_due_at.map_or(now, |time| now.max(time + UPLOAD_INTERVAL)));
         }
