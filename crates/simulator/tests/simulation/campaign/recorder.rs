@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, LazyLock, Mutex};
 
 use sinbrook_protocol::Time;
-use sinbrook_protocol::ledger::Operation;
+use sinbrook_protocol::ledger::{Operation, Outcome};
 use sinbrook_protocol::wire::{self, Frame, LedgerMessage, Message};
 use sinbrook_simulator::checker::{LiftKey, LogSummary};
 use sinbrook_simulator::simulator::{Direction, START_TIME, Simulation};
@@ -16,7 +16,8 @@ type EntryKey = (LiftKey, u32, u32, Step);
 enum Step {
     Reserve,
     Unlock,
-    Settle,
+    /// With whether it commits. Both ends can lose an entry, and settle the edge again.
+    Settle(bool),
 }
 
 pub struct Recorder {
@@ -72,7 +73,7 @@ impl Recorder {
                 edge.reserved_at = find_time(Step::Reserve).unwrap();
                 edge.unlocked_at = edge.unlocked_at.and_then(|_| find_time(Step::Unlock));
                 if let Some(settlement) = &mut edge.settlement {
-                    settlement.settled_at = find_time(Step::Settle).unwrap();
+                    settlement.settled_at = find_time(Step::Settle(settlement.is_committed)).unwrap();
                 }
             }
         }
@@ -85,7 +86,7 @@ fn list_lift_entries(message: &Message) -> impl Iterator<Item = (LiftKey, Step)>
     entries.iter().filter_map(|entry| match entry.operation {
         Operation::Reserve(reserve) => Some((reserve.lift_id.into(), Step::Reserve)),
         Operation::Unlock(lift_id) => Some((lift_id.into(), Step::Unlock)),
-        Operation::Settle(settle) => Some((settle.lift_id.into(), Step::Settle)),
+        Operation::Settle(settle) => Some((settle.lift_id.into(), Step::Settle(settle.outcome != Outcome::Aborted))),
         _ => None,
     })
 }
