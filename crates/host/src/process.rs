@@ -27,8 +27,8 @@ use crate::supervisor::Supervisor;
 /// How long a new host waits for a killed one to release its lock.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// The port for peers opens once all firms have started, or after this time. Until then each firm dials the others every
-/// second, and a refused connection costs far less than a handshake.
+/// The port for peers opens once all firms have started, or after this time. Until then the firms dial out, and a refused
+/// connection costs far less than a handshake for a firm that does not run yet.
 const PEER_PORT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Runs the firms of `directory` until SIGTERM, SIGINT or SIGHUP. The calling thread must live as long as the process,

@@ -1,8 +1,10 @@
 //! Starts, restarts and stops the process of each firm.
 
 use std::collections::BTreeMap;
-use std::io;
-use std::os::fd::{BorrowedFd, OwnedFd};
+use std::io::{self, Write};
+use std::net::Ipv4Addr;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
@@ -10,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use sinbrook_platform::hosting::{Channel, terminate_process};
 use sinbrook_protocol::PublicKey;
-use sinbrook_server::hosted::{FirmMessage, HOSTING_VARIABLE, HostMessage, Hosting};
+use sinbrook_server::hosted::{ConnectResult, FirmMessage, HOSTING_VARIABLE, HostMessage, Hosting};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{ChildStderr, Command};
 use tokio::sync::{Semaphore, watch};
@@ -26,7 +28,7 @@ use crate::firms::add_invited_firm;
 /// A start waits for the disk about as long as it computes.
 const STARTS_PER_CORE: usize = 4;
 /// A slower start, such as a conversion, no longer delays the other firms.
-const START_PERMIT_TIMEOUT: Duration = Duration::from_secs(2);
+const START_PERMIT_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(250);
 /// A process that has run for this long also resets the delay.
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(60);
@@ -38,7 +40,7 @@ pub(crate) struct Supervisor {
     pub directory: HostDirectory,
     /// Each firm by its id. An exported one is removed.
     pub firms: watch::Sender<BTreeMap<String, Arc<Firm>>>,
-    /// Each firm that has a process, by its first key.
+    /// Each firm by its first key.
     firms_by_key: Mutex<BTreeMap<PublicKey, Arc<Firm>>>,
     start_permits: Semaphore,
     stop_signal: CancellationToken,
@@ -97,7 +99,7 @@ impl Supervisor {
         self.firms.borrow().values().cloned().collect()
     }
 
-    /// Returns the firm whose first key is `public_key`, if it has a process.
+    /// Returns the firm whose first key is `public_key`.
     pub fn find_firm(&self, public_key: PublicKey) -> Option<Arc<Firm>> {
         lock_mutex(&self.firms_by_key).get(&public_key).cloned()
     }
@@ -112,9 +114,12 @@ impl Supervisor {
         let firm = firm.expect("the closure has run");
         let mut task = firm.task.lock().await;
         Firm::stop_task(&mut task).await;
+        let settings = self.directory.read_firm(id).ok();
+        lock_mutex(&self.firms_by_key).extend(settings.as_ref().map(|settings| (settings.public_key, firm.clone())));
         if !self.directory.get_firm_path(id).exists() {
+            lock_mutex(&self.firms_by_key).retain(|_, other| other.id != id);
             self.firms.send_modify(|firms| drop(firms.remove(id)));
-        } else if !self.directory.read_firm(id).is_ok_and(|settings| settings.stopped) {
+        } else if settings.is_none_or(|settings| !settings.stopped) {
             firm.status.send_replace(FirmStatus { state: ProcessState::Starting, ..FirmStatus::default() });
             let stop_signal = self.stop_signal.child_token();
             *task = Some((stop_signal.clone(), tokio::spawn(self.clone().supervise_firm(firm.clone(), stop_signal))));
@@ -171,8 +176,8 @@ impl Supervisor {
         let mut child = self.spawn_process(&settings.program, &hosting, firm_end)?;
         let log_task = tokio::spawn(forward_log(firm.id.clone(), child.stderr.take().context("no pipe")?));
         firm.status.send_modify(|status| (status.state, status.pid) = (ProcessState::Starting, child.id()));
-        *lock_mutex(&firm.channel) = Arc::downgrade(&channel);
         lock_mutex(&self.firms_by_key).insert(settings.public_key, firm.clone());
+        *lock_mutex(&firm.channel) = Arc::downgrade(&channel);
 
         let release_permit = async {
             timeout(START_PERMIT_TIMEOUT, firm.wait_for_start()).await.ok();
@@ -187,7 +192,6 @@ impl Supervisor {
             () = stop_signal.cancelled() => None,
             never = serve_firm => never,
         };
-        lock_mutex(&self.firms_by_key).remove(&settings.public_key);
         *lock_mutex(&firm.channel) = Weak::new();
         let Some(exit_status) = exit_status else {
             child.id().into_iter().for_each(terminate_process);
@@ -215,20 +219,36 @@ impl Supervisor {
         command.spawn().with_context(|| format!("cannot start {}", path.display()))
     }
 
-    /// Serves the messages of `firm`, one at a time, until its `channel` ends.
+    /// Serves the messages of `firm` until its `channel` ends.
     async fn answer_messages(&self, firm: &Firm, channel: &Channel) {
+        let creation_permit = Arc::new(Semaphore::new(1));
         while let Some(message) = channel.receive_message().await {
             match message {
                 (FirmMessage::Ready, _) => firm.status.send_modify(|status| status.state = ProcessState::Running),
-                (FirmMessage::CreateFirm { invitation_id, name }, Some(reply_socket)) => {
-                    let (directory, inviter) = (self.directory.clone(), firm.id.clone());
-                    let add_firm = move || add_invited_firm(&directory, &inviter, &invitation_id, &name);
-                    let result = tokio::task::spawn_blocking(add_firm).await.unwrap_or_else(|error| Err(error.into()));
-                    let result = result.map_err(|error| error.to_string());
-                    Channel::new(reply_socket).and_then(|reply| reply.send_message(&result, None)).ok();
+                (FirmMessage::Connect(public_key), Some(socket)) => {
+                    let result = self.connect_firm(public_key, socket.as_fd());
+                    UnixStream::from(socket).write_all(&[result as u8]).ok();
                 }
-                (FirmMessage::CreateFirm { .. }, None) => {}
+                (FirmMessage::CreateFirm { invitation_id, name }, Some(reply_socket)) => {
+                    let Ok(permit) = creation_permit.clone().try_acquire_owned() else { continue };
+                    let (directory, inviter) = (self.directory.clone(), firm.id.clone());
+                    tokio::task::spawn_blocking(move || {
+                        let result = add_invited_firm(&directory, &inviter, &invitation_id, &name);
+                        drop(permit);
+                        Channel::new(reply_socket)?.send_message(&result.map_err(|error| error.to_string()), None)
+                    });
+                }
+                (_, None) => {}
             }
+        }
+    }
+
+    fn connect_firm(&self, public_key: PublicKey, socket: BorrowedFd) -> ConnectResult {
+        let message = HostMessage::Peer((Ipv4Addr::LOCALHOST, 0).into());
+        match self.find_firm(public_key) {
+            Some(firm) if firm.pass_socket(&message, socket).is_ok() => ConnectResult::Passed,
+            Some(firm) if firm.status.borrow().state == ProcessState::Starting => ConnectResult::Queued,
+            _ => ConnectResult::Unavailable,
         }
     }
 }

@@ -10,12 +10,16 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
-use sinbrook_engine::peer::Endpoint;
+use sinbrook_engine::peer::{Endpoint, HostConnector};
 use sinbrook_platform::descriptors::{SocketKind, check_descriptor};
 #[cfg(unix)]
-use sinbrook_platform::hosting::Channel;
+use sinbrook_platform::hosting::{Channel, release_free_memory};
+use sinbrook_protocol::PublicKey;
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 #[cfg(windows)]
 use tokio::net::TcpStream as UnixStream;
@@ -27,6 +31,13 @@ use tokio::sync::mpsc;
 pub const HOSTING_VARIABLE: &str = "SINBROOK_HOSTING";
 /// The node closes a passed connection while this many others of its kind wait for their admission.
 const MAX_WAITING_CONNECTIONS: usize = 1024;
+#[cfg(unix)]
+const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(10);
+#[cfg(unix)]
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Spaces the dials of a firm that waits for its start. One each second would take a third of a booting host's cores.
+#[cfg(unix)]
+const QUEUED_DELAY: Duration = Duration::from_secs(60);
 
 /// How a host runs a firm. The process's standard input is its channel to the host.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,7 +59,7 @@ pub struct Hosting {
 /// A connection that the host passes to a firm, with the address of its other end.
 #[derive(Serialize, Deserialize)]
 pub enum HostMessage {
-    /// The TCP socket of a peer.
+    /// The TCP socket of a peer, or the Unix socket of another firm of the host.
     Peer(SocketAddr),
     /// A Unix socket with the decrypted bytes of an HTTPS client.
     Client(SocketAddr),
@@ -59,6 +70,9 @@ pub enum HostMessage {
 pub enum FirmMessage {
     /// It accepts connections.
     Ready,
+    /// It dials the firm of the host with this first key. The message carries one end of a stream, on which the host writes
+    /// a [`ConnectResult`].
+    Connect(PublicKey),
     /// See [`HostChannel::create_firm`]. The message carries the channel for the result.
     CreateFirm {
         /// The invitation.
@@ -66,6 +80,17 @@ pub enum FirmMessage {
         /// The new firm's name.
         name: String,
     },
+}
+
+/// The first byte on the stream of [`FirmMessage::Connect`].
+#[repr(u8)]
+pub enum ConnectResult {
+    /// The other firm has that end.
+    Passed,
+    /// It waits for its turn to start, and then dials all its peers.
+    Queued,
+    /// It does not run, or is busy.
+    Unavailable,
 }
 
 /// A hosted node's connection to its host.
@@ -81,7 +106,7 @@ pub struct HostChannel {
 #[cfg(windows)]
 #[expect(missing_docs, reason = "the functions for Unix have them")]
 impl HostChannel {
-    pub(crate) fn open(_: &Hosting) -> io::Result<Self> {
+    pub(crate) fn open(_: &Hosting, _: &Endpoint) -> io::Result<Self> {
         Err(io::ErrorKind::Unsupported.into())
     }
 
@@ -94,8 +119,31 @@ impl HostChannel {
 
 #[cfg(unix)]
 impl HostChannel {
-    pub(crate) fn open(hosting: &Hosting) -> io::Result<Self> {
-        Ok(Self { public_url: hosting.public_url.as_str().into(), channel: Channel::open_standard_input()?.into() })
+    /// Opens the channel, and makes `endpoint` dial the host's other firms through it.
+    pub(crate) fn open(hosting: &Hosting, endpoint: &Endpoint) -> io::Result<Self> {
+        let host =
+            Self { public_url: hosting.public_url.as_str().into(), channel: Channel::open_standard_input()?.into() };
+        let own_host = host.clone();
+        let connect_firm = Box::new(move |public_key| own_host.clone().connect_firm(public_key).boxed());
+        endpoint
+            .host_connector
+            .get_or_init(|| HostConnector { address: hosting.advertised_address.clone(), connect_firm });
+        Ok(host)
+    }
+
+    /// Returns a Unix socket to the firm `public_key`. It takes no port and no handshake with the host.
+    async fn connect_firm(self, public_key: PublicKey) -> Option<TcpStream> {
+        let (mut stream, other_end) = UnixStream::pair().ok()?;
+        check_descriptor(&stream, SocketKind::Peer).ok()?;
+        self.channel.send_message(&FirmMessage::Connect(public_key), Some(other_end.as_fd())).ok()?;
+        drop(other_end);
+        let result = tokio::time::timeout(CONNECT_TIMEOUT, stream.read_u8()).await.ok()?.ok()?;
+        if result == ConnectResult::Queued as u8 {
+            tokio::time::sleep(QUEUED_DELAY).await;
+        }
+        // A peer's connection only reads, writes and closes its socket.
+        let socket = OwnedFd::from(stream.into_std().ok().filter(|_| result == ConnectResult::Passed as u8)?);
+        TcpStream::from_std(socket.into()).ok()
     }
 
     /// Asks the host for a new firm with `name` and this firm's currency, and returns its set-up link or why there is none.
@@ -114,6 +162,12 @@ impl HostChannel {
     pub(crate) async fn accept_connections(self, endpoint: Arc<Endpoint>, clients: mpsc::Sender<PassedClient>) {
         let (peers, peer_receiver) = mpsc::channel(MAX_WAITING_CONNECTIONS);
         tokio::spawn(endpoint.accept_passed_peers(peer_receiver));
+        tokio::spawn(async {
+            loop {
+                release_free_memory();
+                tokio::time::sleep(MEMORY_RELEASE_INTERVAL).await;
+            }
+        });
         let queue_connection = |message, socket: OwnedFd| {
             match message {
                 HostMessage::Peer(address) => {

@@ -197,7 +197,7 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: &RunOp
         tokio::spawn(endpoint.clone().accept_peers(listener));
     }
     let (client_sender, passed_clients) = create_client_queue();
-    state.host = options.hosting.as_ref().map(HostChannel::open).transpose()?;
+    state.host = options.hosting.as_ref().map(|hosting| HostChannel::open(hosting, &endpoint)).transpose()?;
     if let Some(host) = state.host.clone() {
         tokio::spawn(host.accept_connections(endpoint.clone(), client_sender));
     }

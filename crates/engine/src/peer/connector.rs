@@ -1,7 +1,7 @@
 //! From a peer's addresses to a TLS stream that ends at the peer, directly or through a relay.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 
 use futures_util::FutureExt;
 use rustls::AlertDescription;
@@ -91,10 +91,11 @@ impl Endpoint {
             };
             return connect_host(address, |error| error.into(), &|ip_address| connect(ip_address).boxed()).await;
         };
-        let (socket, is_hosted) = connect_host(relay_address, convert_relay_error, &|ip_address| {
-            self.request_session(ip_address, key).boxed()
-        })
-        .await?;
+        let request_session = |ip_address| self.request_session(ip_address, key).boxed();
+        let (socket, is_hosted) = match self.host_connector.get().filter(|host| host.address == relay_address) {
+            Some(host) => ((host.connect_firm)(key).await.ok_or(DisconnectionCause::PeerOffline)?, true),
+            None => connect_host(relay_address, convert_relay_error, &request_session).await?,
+        };
         let (stream, peer) = self.authenticate_peer(socket, expected_key.or(Some(key))).await?;
         Ok((stream, Peer { is_hosted, ..peer }))
     }
@@ -141,7 +142,8 @@ impl Endpoint {
 
     async fn start_tls(&self, connector: &TlsConnector, socket: TcpStream) -> io::Result<(Stream, Peer)> {
         let _suspension = ThreadPriority::suspend_boost();
-        let server_name = ServerName::from(socket.peer_addr()?.ip());
+        // TLS sends no server name that is an IP address.
+        let server_name = ServerName::from(Ipv4Addr::UNSPECIFIED);
         let mut stream = timeout(HANDSHAKE_TIMEOUT, connector.connect(server_name, socket)).await??.into();
         timeout(HANDSHAKE_TIMEOUT, self.identify_peer(&mut stream)).await?.map(|peer| (stream, peer))
     }

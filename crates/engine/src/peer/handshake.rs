@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
@@ -21,7 +21,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use super::connector::DialError;
 use super::invitations::InvitationTasks;
 use super::keys::{Introduction, Peer};
-use super::{Relay, socket, tls};
+use super::{HostConnector, Relay, socket, tls};
 use crate::event_loop::EngineHandle;
 use crate::invitation::Invitations;
 use crate::listener::{accept_connections, admit_connections};
@@ -87,6 +87,8 @@ pub struct Endpoint {
     pub peers: Arc<PeerTable>,
     /// `None` unless this node relays for its partners.
     pub relay: Option<Relay>,
+    /// Set if this node is hosted.
+    pub host_connector: OnceLock<HostConnector>,
     /// When a second process with this node's key last dialed it.
     pub duplicate_detected_at: watch::Sender<Option<Time>>,
     own_key: PublicKey,
@@ -112,6 +114,7 @@ impl Endpoint {
             peers: invitations.peers.clone(),
             invitations,
             relay,
+            host_connector: OnceLock::new(),
             duplicate_detected_at: watch::Sender::new(None),
             own_key: identity.get_public_key(),
             signing_key: identity.get_signing_key(),
@@ -159,11 +162,17 @@ impl Endpoint {
 
     /// Accepts peers until the runtime stops.
     pub async fn accept_peers(self: Arc<Self>, listener: TcpListener) {
-        let admit = |stream, _| self.clone().accept_peer(stream, ConnectionPath::Accepted, None);
+        let admit = |stream, _| {
+            let endpoint = self.clone();
+            async move {
+                socket::configure_stream(&stream)?;
+                endpoint.accept_peer(stream, ConnectionPath::Accepted, None).await
+            }
+        };
         accept_connections(listener, SocketKind::Peer, MAX_INBOUND_HANDSHAKES, admit).await;
     }
 
-    /// Accepts the peers whose `connections` this node's host has passed to it.
+    /// Accepts the peers whose `connections` this node's host has configured and passed to it.
     pub async fn accept_passed_peers(self: Arc<Self>, connections: mpsc::Receiver<(TcpStream, SocketAddr)>) {
         let admit = |stream, _| self.clone().accept_peer(stream, ConnectionPath::Accepted, None);
         admit_connections(connections, MAX_INBOUND_HANDSHAKES, admit).await;
@@ -180,7 +189,6 @@ impl Endpoint {
         let mut deadline = started_at + HANDSHAKE_TIMEOUT;
         timeout_at(deadline, self.wait_until_reachable()).await?;
         let _suspension = ThreadPriority::suspend_boost();
-        socket::configure_stream(&stream)?;
         let mut stream = Stream::from(timeout_at(deadline, self.acceptor.accept(stream)).await??);
         if stream.get_ref().1.alpn_protocol() == Some(tls::FIRST_PROTOCOL) {
             return timeout_at(deadline, self.refuse_first_protocol(&mut stream)).await?;

@@ -6,6 +6,7 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use futures_util::future::BoxFuture;
 use sinbrook_platform::descriptors::SocketKind;
 use sinbrook_protocol::{Identity, PublicKey};
 use tokio::net::{TcpListener, TcpStream};
@@ -14,11 +15,19 @@ use tokio_rustls::TlsAcceptor;
 
 use super::handshake::{HANDSHAKE_TIMEOUT, Stream, read_message, write_message};
 use super::relay::ForwardResult;
-use super::{AdmissionRequest, tls};
+use super::{AdmissionRequest, configure_stream, tls};
 use crate::listener::accept_connections;
 use crate::transport::ForwardError;
 
 const MAX_HANDSHAKES: usize = 2048;
+
+/// Reaches the other firms of this node's host without its port.
+pub struct HostConnector {
+    /// The `host:port` that their addresses name.
+    pub address: String,
+    /// Returns a stream socket to the firm with the given first key. It need not be one of TCP.
+    pub connect_firm: Box<dyn Fn(PublicKey) -> BoxFuture<'static, Option<TcpStream>> + Send + Sync>,
+}
 
 /// Gives each caller's socket to `pass_socket`, with the key of the firm that it has named, until the runtime stops.
 /// `pass_socket` fails with `WouldBlock` if that firm is busy.
@@ -33,7 +42,7 @@ pub async fn accept_hosted_calls(
     let admit = |socket: TcpStream, _| {
         let (acceptor, pass_socket) = (acceptor.clone(), pass_socket.clone());
         let answer_call = async move {
-            socket.set_nodelay(true)?;
+            configure_stream(&socket)?;
             let mut stream = Stream::from(acceptor.accept(socket).await?);
             let AdmissionRequest::Forward { target_key } = read_message(&mut stream).await? else { return Ok(()) };
             // The caller sends nothing more until it has the result, and the firm nothing before the caller.

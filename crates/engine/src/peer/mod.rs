@@ -31,7 +31,7 @@ mod tls;
 pub use dialer::run_dialer;
 use handshake::AdmissionRequest;
 pub use handshake::Endpoint;
-pub use host_port::accept_hosted_calls;
+pub use host_port::{HostConnector, accept_hosted_calls};
 pub use locator::fetch_locator;
 pub use relay::Relay;
 pub use socket::{bind_listener, configure_stream};
