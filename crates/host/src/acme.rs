@@ -28,6 +28,8 @@ pub const CHALLENGE_PROTOCOL: &[u8] = b"acme-tls/1";
 /// Let's Encrypt allows this many names in a certificate, and only 50 new certificates a week for one domain.
 const MAX_NAMES_PER_ORDER: usize = 100;
 const ORDER_TIMEOUT: Duration = Duration::from_mins(5);
+/// Bounds the rate of orders even if a wrong clock makes each new certificate due.
+const ORDER_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Also the interval at which the host looks for certificates to renew.
 const MAX_RETRY_DELAY: Duration = Duration::from_hours(1);
@@ -59,6 +61,8 @@ pub async fn follow_firms(supervisor: &Supervisor, certificates: &Certificates, 
             Ok(()) => {
                 tracing::info!("obtained a certificate for {} names", names.len());
                 retry_delay = MIN_RETRY_DELAY;
+                load_certificates(&path, certificates);
+                sleep(ORDER_INTERVAL).await;
             }
             Err(error) => {
                 tracing::warn!("cannot obtain a certificate for {}, retrying in {retry_delay:?}: {error:#}", names[0]);

@@ -12,7 +12,7 @@ import { TestNode, WAIT_TIMEOUT_MS } from "./node.js";
 
 export const TODAY = new Date().toISOString().slice(0, 10);
 
-const browser = await chromium.launch({
+export const browser = await chromium.launch({
   executablePath: process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium"]).toString().trim(),
   args: ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"],
 });

@@ -379,3 +379,22 @@ fn obtains_a_certificate_for_each_new_firm_and_keeps_it() {
     host.start();
     assert_eq!(["mill.", ""].map(|prefix| host.send_request(prefix, "GET /health", "", "").0), [200, 404]);
 }
+
+#[test]
+fn invitations_create_one_firm_each_up_to_the_limit_of_their_first_inviter() {
+    let mut host = TestHost::create(&[]);
+    host.edit_setting("host.toml", "max_invited_firms", json!(2));
+    host.start();
+    let (mill, farm) = (host.add_firm("Mill"), host.add_firm("Farm"));
+    let invite =
+        |firm: &TestNode| json!({"invitation": firm.run_json(&["invite"])["invitation"], "name": "Mill"}).to_string();
+    let create_firm = |prefix, request: &str| host.send_request(prefix, "POST /v1/firms", "", request);
+    let request = invite(&mill);
+    let response = create_firm("mill.", &request);
+    assert!(response.1.contains("https://mill-2.host.test:21443/#setup="), "{response:?}");
+    assert_eq!(create_firm("mill.", &request), response);
+    assert_ne!(create_firm("farm.", &request).0, 200);
+    assert_eq!(create_firm("mill-2.", &invite(&host.open_firm("mill-2"))).0, 200);
+    assert!(create_firm("mill-3.", &invite(&host.open_firm("mill-3"))).1.contains("limit of 2"));
+    assert_eq!(create_firm("farm.", &invite(&farm)).0, 200);
+}
