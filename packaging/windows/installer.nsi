@@ -18,6 +18,7 @@ OutFile "${OUTPUT_DIRECTORY}/sinbrook-${VERSION}-setup.exe"
 !define SERVICE_SETTINGS 'binPath= "\"$INSTDIR\sinbrook.exe\" run --service --data-directory \"$INSTDIR\data\"" \
   start= auto obj= "NT SERVICE\Sinbrook"'
 
+Var IsNewFirm
 Var PageLink
 
 !define MUI_WELCOMEPAGE_TEXT "Sinbrook will run in the background whenever this computer is on. An upgrade keeps your firm's data."
@@ -87,7 +88,7 @@ Section
   ; The owner replaces the name and the currency on the page. A node that only dials needs no rule in the firewall.
   ${IfNot} ${FileExists} "$INSTDIR\data\config.toml"
     !insertmacro RunCommand '"$INSTDIR\sinbrook.exe" init --name "New firm" --currency EUR --no-listen ${DATA_OPTION}'
-    StrCpy $3 "#/setup"
+    StrCpy $IsNewFirm 1
   ${EndIf}
 
   !insertmacro TryCommand '"$SYSDIR\sc.exe" create Sinbrook ${SERVICE_SETTINGS}'
@@ -97,6 +98,17 @@ Section
 
   !insertmacro RunCommand '"$INSTDIR\sinbrook.exe" page ${DATA_OPTION}'
   ${WordFind} $1 "$\n" "+1{" $PageLink
+  ${If} $IsNewFirm == 1
+    ; The link of the first login leads through the set-up. The command fails until the node listens.
+    ${For} $2 1 60
+      !insertmacro TryCommand '"$INSTDIR\sinbrook.exe" login add Owner --role owner ${DATA_OPTION}'
+      ${If} $0 == 0
+        ${WordFind} $1 "$\n" "+1{" $PageLink
+        ${ExitFor}
+      ${EndIf}
+      Sleep 500
+    ${Next}
+  ${EndIf}
   ; Every user can read the shortcut, so it has no token.
   ${WordFind} $PageLink "#" "+1{" $1
   WriteINIStr "$SMPROGRAMS\Sinbrook.url" InternetShortcut URL $1
