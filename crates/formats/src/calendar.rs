@@ -1,6 +1,8 @@
 //! Conversions between the protocol's times and dates and those of `jiff`.
 
 use jiff::{SignedDuration, Timestamp, civil};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer};
 use sinbrook_protocol::{Date, Time};
 
 const UNIX_EPOCH: civil::Date = civil::date(1970, 1, 1);
@@ -23,6 +25,13 @@ pub fn to_timestamp(time: Time) -> Timestamp {
 /// Returns the wall clock.
 pub fn read_wall_clock() -> Time {
     Time(Timestamp::now().as_microsecond())
+}
+
+/// Reads an optional date of a request. The error quotes the text, which that of the parser does not.
+pub fn deserialize_date<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<jiff::civil::Date>, D::Error> {
+    let parse_date =
+        |text: String| text.parse().map_err(|_| Error::custom(format!("{text:?} is not a date such as 2027-01-31")));
+    Option::deserialize(deserializer)?.map(parse_date).transpose()
 }
 
 #[cfg(test)]

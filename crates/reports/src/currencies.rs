@@ -14,7 +14,7 @@ impl Snapshot {
         for trustline in self.list_foreign_trustlines(currency) {
             if has_notices(self, Some(trustline.link), period.get_dates())? {
                 return Err(ReportError::Invalid(format!(
-                    "the period has set-offs in {:?} with {}, and a file has one currency: set trustline_id",
+                    "the period has set-offs in {:?} with {}, and a file has one currency: choose one trustline",
                     trustline.get_currency(),
                     trustline.get_peer_label()
                 )));

@@ -2,7 +2,7 @@
 
 use jiff::civil;
 use serde::{Deserialize, Serialize};
-use sinbrook_formats::calendar::to_protocol_date;
+use sinbrook_formats::calendar::{deserialize_date, to_protocol_date};
 use sinbrook_protocol::{Date, Time};
 use utoipa::{IntoParams, ToSchema};
 
@@ -18,10 +18,12 @@ pub struct Period {
     /// The first booking date, in UTC.
     #[param(value_type = Option<String>, format = Date)]
     #[schema(value_type = Option<String>, format = Date)]
+    #[serde(default, deserialize_with = "deserialize_date")]
     pub from: Option<civil::Date>,
     /// The last booking date, in UTC.
     #[param(value_type = Option<String>, format = Date)]
     #[schema(value_type = Option<String>, format = Date)]
+    #[serde(default, deserialize_with = "deserialize_date")]
     pub to: Option<civil::Date>,
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use sinbrook_formats::import::bank::BankStatement;
-use sinbrook_formats::import::{ImportState, RowError, RowOutcome};
+use sinbrook_formats::import::{ImportState, RowOutcome};
 use sinbrook_protocol::ledger::Source;
 use sinbrook_protocol::node::DocumentState;
 use sinbrook_reconciliation::payments::{
@@ -125,10 +125,10 @@ impl Service {
         match firm.source {
             Source::Typed => Ok(()),
             Source::Bank => {
-                Err(ServiceError::invalid("the source is bank, so only a bank statement takes posted_through"))
+                Err(ServiceError::invalid("the source is bank, so only a bank statement takes a posted day"))
             }
             Source::Books => {
-                Err(ServiceError::invalid("the source is books, so only a complete export takes posted_through"))
+                Err(ServiceError::invalid("the source is books, so only a complete export takes a posted day"))
             }
         }?;
         let (mut views, mut result) = (self.read_accounts().await, PostedDay::default());
@@ -166,7 +166,7 @@ impl Service {
 
 fn apply_result(outcome: &mut RowOutcome, effect: &mut BankEffect, result: Result<DocumentState, ServiceError>) {
     match (result, outcome.state) {
-        (Err(error), _) => outcome.set_error(RowError::new(&error.code.get_name(), error.message)),
+        (Err(error), _) => outcome.set_error(error.into()),
         (Ok(DocumentState::AlreadySaved), _) => {
             outcome.set_state(ImportState::AlreadySaved, "the trustline has it, or the source has its day".into());
             *effect = BankEffect::None;

@@ -82,7 +82,7 @@ impl Service {
                 continue;
             };
             let note = match (rest.and_then(|rest| rest.get_amount()), &transfer) {
-                (Some(amount), _) => Some(format!("The other {amount} stay open in `sinbrook transfers`.")),
+                (Some(amount), _) => Some(format!("The other {amount} stay in the list of open transfers.")),
                 (_, Some(transfer)) => Some(format!("It records transfer {}.", transfer.id)),
                 _ if plan.document.get_kind() != DocumentKind::PendingCredit => None,
                 _ => Some("It is pending: it leaves set-offs now, and the balance once the source has it.".into()),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use sinbrook_client::api::Receipt;
+use sinbrook_formats::calendar::{read_wall_clock, to_protocol_date};
 use sinbrook_protocol::ledger::{
     Document, DocumentBody, HoldReason, MAX_NAMED_INVOICES, ReleaseTarget, Submission, SubmitOptions,
 };
@@ -14,7 +15,30 @@ use super::requests::{DocumentRequest, HoldRequest};
 use super::{ErrorCode, Service, ServiceError};
 use crate::links::find_body_link;
 
+/// A date that is further from today is probably mistyped.
+const MAX_PLAUSIBLE_DAYS: i32 = 2 * 366;
+
 impl DocumentRequest {
+    /// Fails with [`ErrorCode::Implausible`] if one of its dates is probably mistyped.
+    pub fn check_dates(&self) -> Result<(), ServiceError> {
+        let [date, due_date] = match self {
+            Self::Invoice(invoice) => [invoice.issue_date, invoice.due_date],
+            Self::CreditNote(note) => [note.issue_date, None],
+            Self::Payment(payment) => [payment.value_date, None],
+            _ => [None; 2],
+        };
+        let today = read_wall_clock().get_date();
+        let is_distant = |date: &_| (to_protocol_date(*date).0 - today.0).abs() > MAX_PLAUSIBLE_DAYS;
+        let message = match (date.into_iter().chain(due_date).find(is_distant), date.zip(due_date)) {
+            (Some(date), _) => format!("the date {date} is over two years from today"),
+            (_, Some((date, due_date))) if due_date < date => {
+                format!("the due date {due_date} is before the issue date {date}")
+            }
+            _ => return Ok(()),
+        };
+        Err(ServiceError::new(ErrorCode::Implausible, message))
+    }
+
     pub(super) fn get_trustline_id(&self) -> TrustlineId {
         match self {
             Self::Invoice(invoice) => invoice.trustline_id,

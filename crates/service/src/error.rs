@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use heck::ToSnakeCase;
 use sinbrook_client::api::{ClosedBy, ErrorDetail};
 use sinbrook_engine::invitation::InvitationError;
-use sinbrook_formats::import::ImportError;
-use sinbrook_protocol::ledger::Rejection;
+use sinbrook_formats::import::{ImportError, RowError};
+use sinbrook_protocol::ledger::{Document, DocumentKind, Rejection};
 use sinbrook_protocol::node::{SubmitError, TrustlineView};
+use sinbrook_protocol::{LinkId, Node};
 use sinbrook_reconciliation::payments::PaymentError;
 use sinbrook_reports::ReportError;
 use sinbrook_store::config::ConfigError;
@@ -24,6 +25,7 @@ pub enum ErrorCode {
     CursorExpired,
     Forbidden,
     HoldEnded,
+    Implausible,
     Internal,
     Invalid,
     InvitationRefused,
@@ -108,33 +110,56 @@ impl From<ServiceError> for ErrorDetail {
     }
 }
 
+impl From<ServiceError> for RowError {
+    fn from(ServiceError { code, message, parameters }: ServiceError) -> Self {
+        Self { code: code.get_name(), message, parameters }
+    }
+}
+
 impl From<ImportError> for ServiceError {
     fn from(error: ImportError) -> Self {
-        let code = match error {
-            ImportError::TooLarge => ErrorCode::TooLarge,
-            ImportError::UnconfirmedLayout(_) => ErrorCode::UnconfirmedLayout,
-            ImportError::UnconfirmedSide(_) => ErrorCode::UnconfirmedSide,
-            ImportError::MissingAttestation(..) => ErrorCode::NeedsAttestation,
-            ImportError::Concerns(..) => ErrorCode::NeedsConfirmation,
-            ImportError::Ledger(_) => return Self::internal(error),
-            _ => ErrorCode::Invalid,
-        };
-        Self::new(code, error)
+        let with_code = |code| Self::new(code, &error);
+        match &error {
+            ImportError::TooLarge => with_code(ErrorCode::TooLarge),
+            ImportError::UnconfirmedLayout(columns) => {
+                with_code(ErrorCode::UnconfirmedLayout).with_parameter("columns", columns)
+            }
+            ImportError::UnconfirmedSide(cause) => with_code(ErrorCode::UnconfirmedSide).with_parameter("cause", cause),
+            ImportError::MissingAttestation(day, export) => with_code(ErrorCode::NeedsAttestation)
+                .with_parameter("posted_through", day)
+                .with_parameter("set_offs_through", export),
+            ImportError::Concerns(concern, _) => {
+                with_code(ErrorCode::NeedsConfirmation).with_parameter("concern", concern)
+            }
+            ImportError::Ledger(_) => Self::internal(error),
+            _ => with_code(ErrorCode::Invalid),
+        }
     }
 }
 
 impl From<ReportError> for ServiceError {
     fn from(error: ReportError) -> Self {
-        let code = match error {
-            ReportError::Invalid(_) | ReportError::Overflow => ErrorCode::BadRequest,
-            ReportError::NotFinal(_) | ReportError::LateEntries { .. } => ErrorCode::NotFinal,
-            ReportError::UnexportedSetOffs { .. } => ErrorCode::UnexportedSetOffs,
-            ReportError::UnknownTrustline(_) | ReportError::UnknownDocument(_) => ErrorCode::NotFound,
-            ReportError::CursorExpired => ErrorCode::CursorExpired,
-            ReportError::NotSigned(_) | ReportError::Stale { .. } | ReportError::Recovering => ErrorCode::CatchingUp,
-            _ => return Self::internal(error),
-        };
-        Self::new(code, error)
+        let with_option = |code, option| Self::new(code, &error).with_parameter("option", option);
+        match &error {
+            ReportError::NotFinal(date) => {
+                with_option(ErrorCode::NotFinal, "allow_provisional").with_parameter("date", date)
+            }
+            ReportError::LateEntries { peer_name, cause } => with_option(ErrorCode::NotFinal, "allow_provisional")
+                .with_parameter("peer_name", peer_name)
+                .with_parameter("cause", cause),
+            ReportError::UnexportedSetOffs { peer_name, date } => with_option(ErrorCode::UnexportedSetOffs, "earlier")
+                .with_parameter("peer_name", peer_name)
+                .with_parameter("date", date),
+            ReportError::Stale { peer_name, .. } => {
+                with_option(ErrorCode::CatchingUp, "allow_stale").with_parameter("peer_name", peer_name)
+            }
+            ReportError::Recovering => with_option(ErrorCode::CatchingUp, "allow_stale"),
+            ReportError::NotSigned(_) => with_option(ErrorCode::CatchingUp, "evidence"),
+            ReportError::Invalid(_) | ReportError::Overflow => Self::bad_request(error),
+            ReportError::UnknownTrustline(_) | ReportError::UnknownDocument(_) => Self::not_found(error),
+            ReportError::CursorExpired => Self::new(ErrorCode::CursorExpired, error),
+            _ => Self::internal(error),
+        }
     }
 }
 
@@ -203,39 +228,60 @@ pub(crate) fn find_closing_firms(view: &TrustlineView<'_>) -> Option<ClosedBy> {
     }
 }
 
-/// Returns the error for a refusal on `trustline`. One that is over a limit says who must raise which. With
+/// Returns the error for the refusal of `document` on `link`. One that is over a limit says who must raise which. With
 /// `has_raised_limit`, the request has raised this firm's `accepted_limit` by an entry that may be unconfirmed.
 pub(crate) fn explain_refusal(
-    trustline: &TrustlineView<'_>,
-    error: SubmitError,
+    node: &Node,
+    link: LinkId,
+    document: &Document,
+    cause: SubmitError,
     has_raised_limit: bool,
 ) -> ServiceError {
-    if let (SubmitError::Rejected(Rejection::NotOpen), Some(closed_by)) = (&error, find_closing_firms(trustline)) {
-        let mut error = ServiceError::from(error);
-        error.message += match closed_by {
-            ClosedBy::ThisFirm => ": this firm has closed it",
-            ClosedBy::OtherFirm => ": the other firm has closed it",
-            ClosedBy::BothFirms => ": both firms have closed it",
-        };
-        return error;
-    }
-    let SubmitError::Rejected(Rejection::OverLimit { debtor, exposure, .. }) = error else { return error.into() };
-    let mut error = ServiceError::from(error);
-    let parties = &trustline.record.state.parties;
-    let get_name = |side| if side == trustline.side { "this firm" } else { trustline.get_peer_name() };
-    let creditor = debtor.get_opposite();
-    let limits = [
-        (debtor, "accepted_limit", parties[debtor].terms.accepted_limit),
-        (creditor, "granted_limit", parties[creditor].terms.granted_limit),
-    ];
-    let is_raised = |side| has_raised_limit && side == debtor && side == trustline.side;
-    let low_limits: Vec<_> =
-        limits.into_iter().filter(|&(side, _, limit)| limit < exposure && !is_raised(side)).collect();
-    for (side, field, limit) in &low_limits {
-        error.message += &format!("; {} must raise its {field} from {limit} to {exposure}", get_name(*side));
-    }
-    if debtor == trustline.side && matches!(low_limits[..], [(side, ..)] if side == debtor) {
-        error.code = ErrorCode::OverOwnLimit;
+    let (trustline, mut error) = (node.get_trustline(link), ServiceError::from(cause.clone()));
+    match cause {
+        SubmitError::Rejected(Rejection::NotOpen) => {
+            error.message += match find_closing_firms(&trustline) {
+                Some(ClosedBy::ThisFirm) => ": this firm has closed it",
+                Some(ClosedBy::OtherFirm) => ": the other firm has closed it",
+                Some(ClosedBy::BothFirms) => ": both firms have closed it",
+                None => "",
+            };
+        }
+        SubmitError::Rejected(Rejection::Conflict) => {
+            let saved = node.find_own_document(link, document).map(|record| record.document);
+            let other = saved.as_ref().or_else(|| Some(node.find_pending_match(link, document)?.document));
+            let number = &other.unwrap_or(document).number;
+            let amount = other.and_then(Document::get_amount).filter(|_| document.get_kind() != DocumentKind::Hold);
+            error.message +=
+                &format!(": {number:?}{}", amount.map(|amount| format!(" of {amount}")).unwrap_or_default());
+            error = error.with_parameter("number", number);
+        }
+        SubmitError::Rejected(Rejection::OverLimit { debtor, limit, exposure }) => {
+            let (parties, creditor) = (&trustline.record.state.parties, debtor.get_opposite());
+            error = error
+                .with_parameter("debt", exposure)
+                .with_parameter("limit", limit)
+                .with_parameter("peer_name", trustline.get_peer_name());
+            for (side, field, limit) in [
+                (debtor, "accepted_limit", parties[debtor].terms.accepted_limit),
+                (creditor, "granted_limit", parties[creditor].terms.granted_limit),
+            ] {
+                let is_own = side == trustline.side;
+                if limit < exposure && !(has_raised_limit && is_own && side == debtor) {
+                    let (name, parameter) =
+                        if is_own { ("this firm", "own_field") } else { (trustline.get_peer_name(), "peer_field") };
+                    error.message += &format!("; {name} must raise its {field} from {limit} to {exposure}");
+                    error = error.with_parameter(parameter, field);
+                }
+            }
+            if debtor == trustline.side
+                && error.parameters.contains_key("own_field")
+                && !error.parameters.contains_key("peer_field")
+            {
+                error.code = ErrorCode::OverOwnLimit;
+            }
+        }
+        _ => {}
     }
     error
 }

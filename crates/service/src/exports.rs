@@ -6,7 +6,7 @@ use serde::Deserialize;
 use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
 use sinbrook_protocol::{Signer, TrustlineId};
 use sinbrook_reports::cleared::{Interval, list_cleared};
-use sinbrook_reports::exports::{EarlierSetOffs, ExportOptions, ExportRequest, SetOffExports};
+use sinbrook_reports::exports::{EarlierSetOffs, ExportOptions, ExportRequest, ExportSummary, SetOffExports};
 use sinbrook_reports::journal::write_journal;
 use sinbrook_reports::notices::get_first_provisional_date;
 use sinbrook_reports::statement::{Evidence, Format, Statement, StatementKind, StatementScope};
@@ -16,7 +16,7 @@ use utoipa::IntoParams;
 
 use crate::downloads::{DownloadKind, ExportInput};
 use crate::signed_total::FirmTotal;
-use crate::{Download, ProvisionalQuery, Service, ServiceError, StaleQuery};
+use crate::{Download, ErrorCode, ProvisionalQuery, Service, ServiceError, StaleQuery};
 
 /// Selects the set-offs of an accounting export.
 #[derive(Deserialize, IntoParams)]
@@ -43,6 +43,38 @@ pub struct StatementQuery {
     format: Format,
     /// `false` leaves the signed logs out of the JSON form, which then cannot be verified.
     evidence: Option<bool>,
+}
+
+impl Service {
+    /// Returns the firm's exports of set-offs.
+    pub async fn read_set_off_exports(&self) -> Result<SetOffExports, ServiceError> {
+        if let Some(exports) = self.books.find_exports() {
+            return Ok(exports);
+        }
+        let books = self.books.clone();
+        self.read_ledger(move |ledger| {
+            books.run_query(ledger, |snapshot| books.read_exports(snapshot)).map_err(ServiceError::internal)
+        })
+        .await
+    }
+
+    /// Fails with [`ErrorCode::Implausible`] if an export of `period` would share days with another that it does not repeat.
+    pub async fn check_export_overlap(&self, query: &ExportQuery, period: Period) -> Result<(), ServiceError> {
+        let is_overlap = |old: &ExportSummary| {
+            (old.from, Some(old.to), old.trustline_id) != (period.from, period.to, query.trustline_id)
+                && old.trustline_id.zip(query.trustline_id).is_none_or(|(old_id, id)| old_id == id)
+                && period.from.is_none_or(|from| from <= old.to)
+                && period.to.is_none_or(|to| old.from <= Some(to))
+        };
+        let Some(ExportSummary { number, to, .. }) =
+            self.read_set_off_exports().await?.list_summaries().find(is_overlap)
+        else {
+            return Ok(());
+        };
+        let message =
+            format!("the period overlaps export {number}, which ends on {to}; booking both would book set-offs twice");
+        Err(ServiceError::new(ErrorCode::Implausible, message).with_parameter("number", number))
+    }
 }
 
 impl Download {

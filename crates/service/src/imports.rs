@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use sinbrook_engine::event_loop::authors::keep_author;
 use sinbrook_formats::calendar::read_wall_clock;
-use sinbrook_formats::import::{ConfirmedLayouts, FormatOptions, ParsedFile, RowError};
-use sinbrook_protocol::node::DocumentState;
-use sinbrook_reconciliation::import::{DocumentResult, ImportContext, ImportOptions, ImportReport, plan_import};
+use sinbrook_formats::import::{ConfirmedLayouts, FormatOptions, ParsedFile};
+use sinbrook_reconciliation::import::{ImportContext, ImportOptions, ImportReport, plan_import};
 use sinbrook_reports::exports::BookedExports;
 use sinbrook_store::database::Reader;
 use sinbrook_store::local_settings::LocalSettings;
@@ -85,7 +84,7 @@ impl Service {
             if source != old_source {
                 service.follow_source();
             }
-            let results = results.into_iter().map(convert_result);
+            let results = results.into_iter().map(|result| result.map_err(Into::into));
             service.run_file_task(move || plan.into_reports(&Vec::from_iter(results))).await
         };
         tokio::spawn(keep_author(post_plan)).await.map_err(ServiceError::internal)?
@@ -116,8 +115,4 @@ impl Service {
             booked_sequences,
         })
     }
-}
-
-fn convert_result(result: Result<DocumentState, ServiceError>) -> DocumentResult {
-    result.map_err(|error| RowError::new(&error.code.get_name(), error.message))
 }

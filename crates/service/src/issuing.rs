@@ -159,7 +159,7 @@ impl Service {
         let relays = self.endpoint.peers.watch_own_announcement().borrow().relays.clone();
         if profile.address.is_none() && relays.is_empty() && peer_address.is_none() {
             let message = "this node accepts no inbound connections and has no relay, so give one of the invited firm's \
-                           addresses as peer_address; if it has none, one of the two must open a port or trade with a firm \
+                           addresses as the peer address; if it has none, one of the two must open a port or trade with a firm \
                            that relays";
             return Err(ServiceError::new(ErrorCode::Unreachable, message));
         }

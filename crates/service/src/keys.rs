@@ -91,15 +91,18 @@ impl Service {
         block.map(drop).ok_or_else(|| ServiceError::not_found("the other firm's key is not blocked"))
     }
 
-    /// Accepts only the approved key from the peer of trustline `id`.
-    pub async fn approve_peer_key(&self, id: TrustlineId, approval: KeyApproval) -> Result<KeyApproval, ServiceError> {
+    /// Accepts only the approved key from the peer of trustline `id`. With `asks`, a node must have shown that key.
+    pub async fn approve_peer_key(
+        &self,
+        id: TrustlineId,
+        approval: KeyApproval,
+        asks: bool,
+    ) -> Result<KeyApproval, ServiceError> {
         let KeyApproval { signing_key, peer_key } = approval;
         let own_keys = [self.identity.get_public_key(), self.identity.get_signing_key()];
         let is_replaced = self.identity.get_replaced_keys().iter().any(|key| key.get_signing_key() == signing_key);
         if signing_key.decompress().is_none() || own_keys.contains(&signing_key) || is_replaced {
-            return Err(ServiceError::invalid(format!(
-                "signing_key {signing_key} is no key of another firm; check its digits"
-            )));
+            return Err(ServiceError::invalid(format!("{signing_key} is no key of another firm; check its digits")));
         }
         if peer_key.is_some_and(|peer_key| TrustlineId::from_keys(own_keys[0], peer_key) != id) {
             return Err(ServiceError::invalid(format!("peer_key does not belong to trustline {id}")));
@@ -107,28 +110,32 @@ impl Service {
         let local_settings = self.local_settings.get();
         let is_blocked =
             local_settings.peer_keys.get(&id).is_some_and(|keys| keys.get_policy().blocked_key == Some(signing_key));
+        let shown_keys = self.endpoint.unapproved_keys.subscribe();
         let check_key = move |node: &Node| {
             if let Some(owner) = find_other_owner(node, &local_settings, id, signing_key) {
-                let message = format!("signing_key {signing_key} is a key of another firm, that of trustline {owner}");
+                let message = format!("{signing_key} is a key of another firm, that of trustline {owner}");
                 return Err(ServiceError::invalid(message));
             }
             if peer_key.is_some() && node.find_link(id).is_none() {
-                return Ok(());
+                return Ok(true);
             }
             let view = node.get_trustline(find_link(node, id)?);
             let (log, first_key) = (&view.record.state, view.record.peer_key);
             let is_known = signing_key == first_key || log.has_replacement_key(signing_key);
             if is_known && signing_key != log.get_signing_key(view.side.get_opposite(), first_key) {
-                return Err(ServiceError::invalid(format!(
-                    "signing_key {signing_key} has been replaced; ask for the new one"
-                )));
+                return Err(ServiceError::invalid(format!("{signing_key} has been replaced; ask for the new one")));
             }
-            Ok(())
+            Ok(signing_key == view.peer_signing_key || shown_keys.borrow().get(&first_key) == Some(&signing_key))
         };
-        self.engine.read_uncommitted(check_key).await?;
+        let is_shown = self.engine.read_uncommitted(check_key).await?;
         if is_blocked {
-            let message = format!("signing_key {signing_key} is the blocked key; ask for the new one, or unblock it");
+            let message = format!("{signing_key} is the blocked key; ask for the new one, or unblock it");
             return Err(ServiceError::invalid(message));
+        }
+        if asks && !is_shown {
+            let message = "no node of that firm has shown this key yet, so check its digits; the trustline stays offline \
+                           until one connects with it";
+            return Err(ServiceError::new(ErrorCode::Implausible, message));
         }
         self.endpoint.change_peer_keys(id, move |keys| keys.approved_key = Some(signing_key)).await?;
         Ok(approval)

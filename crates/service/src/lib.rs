@@ -41,7 +41,6 @@ pub mod recovery;
 mod reports;
 pub mod requests;
 mod reservations;
-mod set_off_exports;
 pub mod signed_total;
 mod sources;
 mod splits;

@@ -122,6 +122,8 @@ pub struct QueuedDocument {
     reason: QueueReason,
     /// It is certain that the peer does not have it.
     can_withdraw: bool,
+    /// `force=true` withdraws it: it is not in this node's log, and no answer of a connected peer is due.
+    can_force_withdrawal: bool,
 }
 
 /// A queued document that its trustline refused.
@@ -163,16 +165,22 @@ impl Service {
         includes_invoices: bool,
         page: PageQuery,
     ) -> Result<Page<QueuedDocument>, ServiceError> {
-        let local_settings = self.local_settings.get();
+        let (local_settings, peers) = (self.local_settings.get(), self.endpoint.peers.clone());
         let read_page = move |node: &Node| {
             let documents = node
                 .iter_links()
-                .flat_map(|link| node.list_outbox(link).map(move |pending| (node.get_trustline(link), pending)))
+                .flat_map(|link| node.list_outbox(link).map(move |pending| (link, pending)))
                 .filter(|(_, pending)| includes_invoices || pending.document.get_kind() != DocumentKind::Invoice)
-                .filter(|(trustline, pending)| filter.is_match(trustline, pending.document));
-            page.select_page(documents, |(trustline, PendingView { position, document, reason, can_withdraw, .. })| {
-                let document = UnsavedDocument::new(position, &trustline, &local_settings, document);
-                QueuedDocument { document, reason: find_queue_reason(reason, &trustline), can_withdraw }
+                .filter(|(link, pending)| filter.is_match(&node.get_trustline(*link), pending.document));
+            page.select_page(documents, |(link, PendingView { position, document, reason, can_withdraw, .. })| {
+                let trustline = node.get_trustline(link);
+                let is_logged = node.find_document(link, &document.get_key(trustline.side)).is_some();
+                QueuedDocument {
+                    document: UnsavedDocument::new(position, &trustline, &local_settings, document),
+                    reason: find_queue_reason(reason, &trustline, &peers),
+                    can_withdraw,
+                    can_force_withdrawal: can_withdraw || !(trustline.is_connected || is_logged),
+                }
             })
         };
         self.engine.read(read_page).await
@@ -265,6 +273,6 @@ fn describe_refusal(node: &Node, local_settings: &LocalSettings, id: i64, refusa
     RefusedDocument {
         document: UnsavedDocument::new(id, &trustline, local_settings, &refusal.document),
         refused_at: to_timestamp(refusal.refused_at),
-        error: explain_refusal(&trustline, refusal.rejection.into(), false).into(),
+        error: explain_refusal(node, refusal.link, &refusal.document, refusal.rejection.into(), false).into(),
     }
 }

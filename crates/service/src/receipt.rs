@@ -2,6 +2,7 @@
 
 use sinbrook_client::api::{QueueReason, Receipt, RequestEffect, SaveState};
 use sinbrook_engine::event_loop::SubmitResult;
+use sinbrook_engine::transport::{DisconnectionCause, PeerTable};
 use sinbrook_formats::calendar::to_timestamp;
 use sinbrook_protocol::ledger::{Document, DocumentKind, Rejection, WaitReason};
 use sinbrook_protocol::node::{DocumentState, SubmitError, TrustlineView};
@@ -11,10 +12,13 @@ use super::{ErrorCode, ServiceError};
 use crate::error::explain_refusal;
 
 /// Returns what a document of `trustline` waits for.
-pub(crate) fn find_queue_reason(reason: WaitReason, trustline: &TrustlineView<'_>) -> QueueReason {
+pub(crate) fn find_queue_reason(reason: WaitReason, trustline: &TrustlineView<'_>, peers: &PeerTable) -> QueueReason {
+    let is_key_refused =
+        || peers.get_connection(trustline.record.peer_key).cause == Some(DisconnectionCause::KeyRefused);
     match reason {
         WaitReason::Confirmation => QueueReason::Restored,
         _ if trustline.is_blocked => QueueReason::KeyBlocked,
+        WaitReason::Connection if is_key_refused() => QueueReason::KeyRefused,
         WaitReason::Connection => QueueReason::PeerOffline,
         WaitReason::Reservation => QueueReason::Reservation,
         WaitReason::Opening => QueueReason::PeerNotOpen,
@@ -38,17 +42,17 @@ fn build_release_error(cause: &str) -> ServiceError {
 }
 
 impl SubmittedDocument {
-    pub fn build_receipt(&self, node: &Node, result: SubmitResult) -> Result<Receipt, ServiceError> {
+    pub fn build_receipt(&self, node: &Node, peers: &PeerTable, result: SubmitResult) -> Result<Receipt, ServiceError> {
         match result {
             Ok(DocumentState::Queued) if self.is_release_queued(node) => {
                 Err(build_release_error(&format!("{:?} is queued already", self.document.number)))
             }
-            Ok(DocumentState::Queued) => Ok(self.describe_queued(node)),
+            Ok(DocumentState::Queued) => Ok(self.describe_queued(node, peers)),
             Ok(state) => self.describe_saved(node, state.into()),
             Err(SubmitError::Rejected(cause @ (Rejection::NoEffect | Rejection::Covered))) => {
                 Ok(Receipt::without_effect(cause))
             }
-            Err(error) => Err(explain_refusal(&node.get_trustline(self.link), error, self.raises_limit)),
+            Err(error) => Err(explain_refusal(node, self.link, &self.document, error, self.raises_limit)),
         }
     }
 
@@ -60,10 +64,10 @@ impl SubmittedDocument {
             && find_position(DocumentKind::Release) > find_position(DocumentKind::Hold)
     }
 
-    fn describe_queued(&self, node: &Node) -> Receipt {
+    fn describe_queued(&self, node: &Node, peers: &PeerTable) -> Receipt {
         let pending = node.find_pending_match(self.link, &self.document);
         let reason = pending.map_or(WaitReason::Answer, |pending| pending.reason);
-        let reason = find_queue_reason(reason, &node.get_trustline(self.link));
+        let reason = find_queue_reason(reason, &node.get_trustline(self.link), peers);
         let event = match reason {
             QueueReason::PeerOffline => "the other firm's node is connected",
             QueueReason::Reservation => "a set-off that has reserved the same debt ends",
@@ -71,6 +75,7 @@ impl SubmittedDocument {
             QueueReason::NoAnswer => "the other firm's node answers",
             QueueReason::PeerUpgrade => "the other firm upgrades its node",
             QueueReason::Restored => "you confirm the restore",
+            QueueReason::KeyRefused => "the other firm unblocks or approves this firm's key",
             QueueReason::KeyBlocked => "you approve the other firm's new key or unblock its key",
         };
         let (effect, prefix) = if self.was_pending {

@@ -237,7 +237,7 @@ fn choose_first_bank_day(status: &SourceStatus, request: &SourceRequest, today: 
         (Source::Bank, Some(day), Source::Bank) if status.from == Some(day) => Ok(status.from),
         (Source::Bank, Some(_), Source::Bank) => Err("the source is bank already, so from cannot change".into()),
         (Source::Bank, None, _) => next_day.map(Some).ok_or_else(|| {
-            "the source bank needs its first day: check that the balances have all earlier payments, and set --from DAY".into()
+            "the source bank needs its first day: check that the balances have all earlier payments, and set the option from".into()
         }),
         (Source::Bank, Some(day), _) if day.yesterday().is_ok_and(|previous_day| previous_day > today) => {
             Err(format!("from {day} is after tomorrow"))
@@ -245,7 +245,7 @@ fn choose_first_bank_day(status: &SourceStatus, request: &SourceRequest, today: 
         (Source::Bank, Some(day), old_source)
             if let Some(next_day) = next_day.filter(|next_day| day < *next_day || (old_source == Source::Books && day > *next_day)) =>
         {
-            Err(format!("from is {day}, but the balances have the payments before {next_day}; set --from {next_day}"))
+            Err(format!("from is {day}, but the balances have the payments before {next_day}; set the option from to {next_day}"))
         }
         (Source::Bank, day, _) => Ok(day),
         (_, Some(_), _) => Err("only the source bank takes from".into()),

@@ -62,9 +62,10 @@ impl Service {
                 Receipt { server_timing: timing.map(|timing| timing.to_string()), ..DocumentState::Saved.into() };
             return submitted.into_iter().map(|item| item.map(|_| receipt.clone())).collect();
         }
+        let peers = self.endpoint.peers.clone();
         let build_receipts = move |node: &Node| {
             let build_receipt =
-                |(index, item): (usize, SubmittedDocument)| item.build_receipt(node, results[index].clone());
+                |(index, item): (usize, SubmittedDocument)| item.build_receipt(node, &peers, results[index].clone());
             submitted.into_iter().map(|item| item.and_then(build_receipt)).collect()
         };
         self.engine.read_uncommitted(build_receipts).await

@@ -4,8 +4,8 @@ use std::io::{self, IsTerminal, Write};
 
 use anyhow::{bail, ensure};
 use serde_json::{Value, json};
-use sinbrook_client::Client;
 use sinbrook_client::api::{Receipt, SaveState, Trustline};
+use sinbrook_client::{Client, ClientError};
 use sinbrook_formats::table::is_equal_ignoring_case;
 use sinbrook_protocol::TrustlineId;
 
@@ -66,6 +66,22 @@ pub fn ask_confirmation(question: &str, refusal: &str) -> anyhow::Result<()> {
     let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
     ensure!(matches!(&*answer.trim().to_lowercase(), "y" | "yes"), "{refusal}");
     Ok(())
+}
+
+/// Runs `send` with the value of the parameter `ask`, and again without it once the user has confirmed what the node finds
+/// implausible. Without a terminal, or with `is_confirmed`, that is only a warning.
+pub fn send_with_question<T>(
+    is_confirmed: bool,
+    send: impl Fn(bool) -> Result<T, ClientError>,
+) -> anyhow::Result<Result<T, ClientError>> {
+    match send(true) {
+        Err(ClientError::Api { code, message, .. }) if code == "implausible" => eprintln!("warning: {message}"),
+        result => return Ok(result),
+    }
+    if !is_confirmed && io::stdin().is_terminal() {
+        ask_confirmation("Continue?", "nothing was changed")?;
+    }
+    Ok(send(false))
 }
 
 /// Returns the trustline that has `peer` as its id, account code or name. Peers choose their names, so a code wins.

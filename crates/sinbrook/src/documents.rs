@@ -7,9 +7,8 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use sinbrook_client::ClientError;
 use sinbrook_protocol::Amount;
-use sinbrook_service::ErrorCode;
 
-use crate::action::{ActionArguments, PeerArguments};
+use crate::action::{ActionArguments, PeerArguments, send_with_question};
 use crate::listing::{ListArguments, format_cell};
 
 #[derive(Subcommand)]
@@ -194,20 +193,20 @@ fn issue_document(
     for (name, value) in json!(arguments).as_object().into_iter().flatten() {
         request[name] = value.clone();
     }
-    let path = format!("/v1/documents?raise_limit={}", limit.raise_limit);
-    peer.action.print_receipt(client.post(&path, &request).map_err(add_advice)?)
+    let post = |ask| client.post(&format!("/v1/documents?raise_limit={}&ask={ask}", limit.raise_limit), &request);
+    peer.action.print_receipt(send_with_question(request["decision"].is_string(), post)?.map_err(add_advice)?)
 }
 
 /// Returns `error` with the option that answers it, if there is one.
 pub fn add_advice(error: ClientError) -> anyhow::Error {
     match error {
-        ClientError::Api { code, message, .. } if code == ErrorCode::OverOwnLimit.get_name() => {
+        ClientError::Api { code, message, .. } if code == "over_own_limit" => {
             anyhow!("{message}; repeat the command with --raise-limit to do that")
         }
-        ClientError::Api { code, message, .. } if code == ErrorCode::NeedsConfirmation.get_name() => {
+        ClientError::Api { code, message, .. } if code == "needs_confirmation" => {
             anyhow!("{message}; repeat the command with --yes to record it anyway")
         }
-        ClientError::Api { code, message, .. } if code == ErrorCode::PossibleDuplicate.get_name() => {
+        ClientError::Api { code, message, .. } if code == "possible_duplicate" => {
             anyhow!(
                 "{message}; repeat the command with --yes to record it, or with --duplicate to only end the announcement"
             )

@@ -8,7 +8,7 @@ use sinbrook_service::own_key::replace_key_offline;
 use sinbrook_store::DirectoryError;
 use sinbrook_store::database::StoreError;
 
-use crate::action::{ActionArguments, PeerArguments, ask_confirmation, find_trustline};
+use crate::action::{ActionArguments, PeerArguments, ask_confirmation, find_trustline, send_with_question};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -90,7 +90,8 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                 None => find_trustline(&client, &peer)?,
             };
             let request = json!({"signing_key": signing_key, "peer_key": peer_key});
-            let response = client.put(&format!("/v1/trustlines/{id}/signing-key"), &request)?;
+            let put = |ask| client.put(&format!("/v1/trustlines/{id}/signing-key?ask={ask}"), &request);
+            let response = send_with_question(false, put)??;
             action.print_result(&response, "The key is approved. See `sinbrook connections`, and make a new backup.")
         }
     }

@@ -12,7 +12,7 @@ use sinbrook_client::ExportHeaders;
 use sinbrook_reports::verify_statement;
 use sinbrook_service::signed_total::{FirmTotal, TotalSum};
 
-use crate::action::find_trustline;
+use crate::action::{find_trustline, send_with_question};
 use crate::connection::ConnectionArguments;
 use crate::listing::{ListArguments, borrow_query, build_query, print_table};
 
@@ -317,8 +317,10 @@ impl ExportArguments {
         // The request may record an export, so an invalid `--output` must fail first.
         let create_file = |output| create_partial_file(output).with_context(|| describe_failure(output));
         let partial_file = self.output.as_deref().map(create_file).transpose()?;
-        let (mut body, ExportHeaders { stale_count, number }) =
-            self.connection.connect()?.get_export(path, &borrow_query(&query))?;
+        let client = self.connection.connect()?;
+        let get_export =
+            |ask: bool| client.get_export(path, &[&borrow_query(&query)[..], &[("ask", &ask.to_string())]].concat());
+        let (mut body, ExportHeaders { stale_count, number }) = send_with_question(false, get_export)??;
         if let Some(number) = number {
             eprintln!("This is export {number}. Once it is booked, say so when you import your open items.");
         }

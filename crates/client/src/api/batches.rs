@@ -32,11 +32,7 @@ pub enum BatchResult<T> {
 /// The cause of a failed request or batch item.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ErrorDetail {
-    /// A stable identifier. Later releases may add to these: `already_sent`, `bad_request`, `catching_up`, `conflict`,
-    /// `cursor_expired`, `hold_ended`, `internal`, `invalid`, `invitation_refused`, `method_not_allowed`,
-    /// `needs_confirmation`, `not_final`, `not_found`, `not_open`, `outbox_full`, `over_limit`, `over_own_limit`,
-    /// `overloaded`, `possible_duplicate`, `read_only`, `request_timeout`, `too_large`, `too_many_connections`,
-    /// `unauthorized`, `unconfirmed_layout`, `unknown_trustline`, `unreachable`.
+    /// A stable identifier, which `docs/api.md` lists. Later releases may add others.
     pub code: String,
     /// The cause, for people.
     pub message: String,

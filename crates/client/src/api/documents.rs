@@ -2,7 +2,7 @@
 
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
-use sinbrook_formats::calendar::to_protocol_date;
+use sinbrook_formats::calendar::{deserialize_date, to_protocol_date};
 use sinbrook_protocol::ledger::{Document, DocumentBody};
 use sinbrook_protocol::node::DocumentState;
 use sinbrook_protocol::{Amount, TrustlineId};
@@ -24,10 +24,12 @@ pub struct InvoiceRequest {
     /// The date on the invoice.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = Date)]
+    #[serde(default, deserialize_with = "deserialize_date")]
     pub issue_date: Option<Date>,
     /// The date by which it is to be paid.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = Date)]
+    #[serde(default, deserialize_with = "deserialize_date")]
     pub due_date: Option<Date>,
 }
 
@@ -76,6 +78,8 @@ pub enum QueueReason {
     Restored,
     /// The approval of a new key of the peer, or the end of the block of its key.
     KeyBlocked,
+    /// The peer's approval of this firm's key, or the end of its block.
+    KeyRefused,
     /// An upgrade of the peer, whose release cannot read this kind of document.
     PeerUpgrade,
 }

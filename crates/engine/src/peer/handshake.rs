@@ -1,5 +1,6 @@
 //! From a TCP stream to a connection of a trustline.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
@@ -91,6 +92,8 @@ pub struct Endpoint {
     pub host_connector: OnceLock<HostConnector>,
     /// When a second process with this node's key last dialed it.
     pub duplicate_detected_at: watch::Sender<Option<Time>>,
+    /// The last unapproved key with which a node has claimed to be each partner, by the first key of that partner.
+    pub unapproved_keys: watch::Sender<BTreeMap<PublicKey, PublicKey>>,
     own_key: PublicKey,
     signing_key: PublicKey,
     pub(super) invitation_tasks: InvitationTasks,
@@ -116,6 +119,7 @@ impl Endpoint {
             relay,
             host_connector: OnceLock::new(),
             duplicate_detected_at: watch::Sender::new(None),
+            unapproved_keys: watch::Sender::default(),
             own_key: identity.get_public_key(),
             signing_key: identity.get_signing_key(),
             invitation_tasks: InvitationTasks::default(),

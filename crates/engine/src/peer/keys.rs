@@ -109,6 +109,9 @@ impl Endpoint {
             }
             status => status,
         };
+        if let KeyStatus::Unapproved(_) = status {
+            self.unapproved_keys.send_modify(|keys| _ = keys.insert(first_key, signing_key));
+        }
         Ok(Peer { first_key, signing_key, status, is_hosted: false })
     }
 

@@ -240,8 +240,8 @@ impl<'a> CellReader<'a> {
             let depends_on_separator = matches!(error, DecimalError::Ambiguous(_)) || parse_decimal(text, None).is_ok();
             let advice = match self.decimal_separator {
                 _ if !depends_on_separator => "",
-                None => ", or set --decimal-separator point or --decimal-separator comma",
-                Some(_) => " with the decimal separator of the other rows or of --decimal-separator",
+                None => ", or set the option decimal-separator to point or comma",
+                Some(_) => " with the decimal separator of the other rows or of the option decimal-separator",
             };
             self.create_error(row, field, format_args!("{error}{advice}"))
         })

@@ -34,7 +34,7 @@ impl DateOrder {
 pub(super) enum DateError {
     #[error(
         "date {0:?} is ambiguous, as the day, the month or a two-digit year may come first; \
-         set --date-order day-first or --date-order month-first"
+         set the option date-order to day-first or month-first"
     )]
     Ambiguous(String),
     #[error("{0:?} is not a {1}date in the years 1900 to 2999; write it as 2027-01-31")]

@@ -28,12 +28,12 @@ pub enum ImportError {
     #[error("{0}")]
     Option(String),
     /// The file is not text in the expected encoding.
-    #[error("{0}, or name its encoding, such as --encoding windows-1252")]
+    #[error("{0}, or set the option encoding, for example to windows-1252")]
     Encoding(TableError),
     /// The header lacks required columns.
     #[error(
         "no column for {} among {header:?}; \
-         add a header row if the file has none, or name the columns, as in --columns \"{}=NAME\"",
+         add a header row if the file has none, or set the option columns to \"{}=NAME\"",
         fields.join(", "),
         fields.join("=NAME,")
     )]
@@ -69,7 +69,7 @@ pub enum ImportError {
     #[error("nothing is posted, because a complete export must state each open amount: {0}")]
     AmbiguousExport(String),
     /// The first day is attested for a complete export, and the second was for the last one.
-    #[error("nothing is posted, because posted_through {0} is before that of the last complete export, {1}")]
+    #[error("nothing is posted, because the posted day {0} is before that of the last complete export, {1}")]
     OlderExport(Date, Date),
     /// The node's ledger cannot be read.
     #[error("{0}")]

@@ -84,9 +84,9 @@ pub fn parse_limits(
             group_sums = Default::default();
             continue;
         }
-        let account_code = code.ok_or_else(|| row.create_error("account_code is empty"))?;
+        let account_code = code.ok_or_else(|| row.create_error("the account code is empty"))?;
         if let Some(earlier) = row_numbers.insert(fold_case(&account_code), row.number) {
-            return Err(row.create_error(format_args!("account_code {account_code:?} is also in row {earlier}")));
+            return Err(row.create_error(format_args!("the account code {account_code:?} is also in row {earlier}")));
         }
         if row_numbers.len() > MAX_ROW_COUNT {
             return Err(row.create_error(format_args!("a file may have at most {MAX_ROW_COUNT} rows")));

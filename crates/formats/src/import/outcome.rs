@@ -1,5 +1,7 @@
 //! The result of one row of a file.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::TrustlineId;
 use utoipa::ToSchema;
@@ -32,6 +34,9 @@ pub struct RowError {
     pub code: String,
     /// The cause, for people.
     pub message: String,
+    /// The values that the message names, as in an error response.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub parameters: BTreeMap<String, String>,
 }
 
 /// The result of a row.
@@ -55,7 +60,7 @@ pub struct RowOutcome {
 impl RowError {
     /// Returns the error with `code` and `message`.
     pub fn new(code: &str, message: impl Into<String>) -> Self {
-        Self { code: code.into(), message: message.into() }
+        Self { code: code.into(), message: message.into(), parameters: BTreeMap::new() }
     }
 }
 

@@ -21,7 +21,7 @@ pub(super) fn describe_noted_customers(customer_count: usize) -> Option<String> 
     (customer_count > 0).then(|| {
         format!(
             "set-offs with {customer_count} of the customers are switched off, because a note on their invoices may name \
-             a factor or a direct debit; an import with --collected-customers switches on those that it does not name"
+             a factor or a direct debit; an import with the option collected-customers switches on those that it does not name"
         )
     })
 }

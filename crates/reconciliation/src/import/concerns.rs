@@ -36,7 +36,7 @@ impl Planner<'_> {
         })?;
         Some(format!(
             "{:?} has the number and the amount of an invoice that {:?} has issued, so the file may list what this firm \
-             owes; if it does, set --side payables",
+             owes; if it does, set the option side to payables",
             item.number, draft.account.peer_name
         ))
     }

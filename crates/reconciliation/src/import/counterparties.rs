@@ -64,7 +64,7 @@ impl Planner<'_> {
     fn check_item(&self, item: &ImportItem) -> Result<(), RowError> {
         if let Some(name) = self.find_other_firm(&item.seller).filter(|_| !self.names_own_firm(&item.payee)) {
             let message = format!(
-                "its seller is {name:?}, so it is not owed to this firm; if that is this firm, set --seller {name:?}"
+                "its seller is {name:?}, so it is not owed to this firm; if that is this firm, set the option seller to {name:?}"
             );
             return Err(RowError::new("other_seller", message));
         }

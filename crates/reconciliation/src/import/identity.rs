@@ -211,7 +211,7 @@ impl<'a> NumberIndex<'a> {
             if !self.planner.has_statement() && (is_near || saved.has_amount_of(item)) {
                 let message = format!(
                     "its number is saved with the date {saved_date} and the amount {}; \
-                     if numbers restart each year and this is another document, set --yearly-numbers",
+                     if numbers restart each year and this is another document, set the option yearly-numbers",
                     saved.amount
                 );
                 return Err(RowError::new("ambiguous_number", message));

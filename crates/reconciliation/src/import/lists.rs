@@ -232,7 +232,7 @@ impl<'a> AccountRows<'a> {
             (item.amount < amount).then(|| {
                 let route = match (self.source, self.planner.context.firm.bank_from) {
                     (Source::Bank, first_day) if item.issue_date < first_day => {
-                        "earlier bank rows do not count, so record with `confirm-payment --yes` what they have of"
+                        "earlier bank rows do not count, so record as confirmed payments what they have of"
                     }
                     (Source::Bank, _) => "the bank statement or a credit note books",
                     _ => "record",
@@ -515,5 +515,5 @@ impl ImportPlan {
 }
 
 fn describe_exclusion(reason: String) -> String {
-    format!("{reason}, so it is kept out of set-offs until `sinbrook exclude --release`")
+    format!("{reason}, so it is kept out of set-offs until you release its exclusion")
 }

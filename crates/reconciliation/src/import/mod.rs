@@ -118,9 +118,8 @@ pub fn plan_import(
         plan.warnings
             .push("books become this firm's source: only a complete export then lowers what customers owe".into());
     } else if planner.complete_sides.contains(&FileSide::Receivables) && planner.source != Source::Books {
-        plan.warnings.push(
-            "an export overwrites the balances only with the source books; `sinbrook source books` chooses that".into(),
-        );
+        plan.warnings
+            .push("an export overwrites the balances only with the source books; change the source first".into());
     }
     (plan.summary.source, plan.summary.attestation) = (planner.source, planner.attestation);
     Ok(ImportPlan { files, ..plan })
@@ -146,7 +145,7 @@ fn describe_confirmation(source: Source) -> &'static str {
         Source::Bank => "the new invoices can be set off once the bank statements reach their dates",
         Source::Typed => {
             "the new invoices can be set off once you attest that all payments up to their dates are recorded: \
-             set --posted-through, or run `sinbrook posted-through`"
+             set the option posted-through"
         }
     }
 }
@@ -206,19 +205,18 @@ impl<'a> Planner<'a> {
             _ if complete && self.complete_sides.is_empty() => {
                 "complete needs a CSV export of the open items, because an e-invoice shows no later payment".into()
             }
-            (Some(day), _) if day > self.today => format!("posted_through {day} is after today, {} in UTC", self.today),
+            (Some(day), _) if day > self.today => format!("the posted day {day} is after today, {} in UTC", self.today),
             (Some(_), _) if !self.has_statement() && !has_receivables => {
-                "with payables, posted_through needs --complete".into()
+                "with payables, a posted day needs the option complete".into()
             }
             (Some(_), _) if !self.has_statement() && self.source == Source::Books => {
-                "with the source books, posted_through needs --complete and an export of all open items".into()
+                "with the source books, a posted day needs the option complete and an export of all open items".into()
             }
             (Some(_), _) if !self.has_statement() && self.source == Source::Bank => {
-                "with the source bank, only a bank statement sets posted_through; `sinbrook source books` changes that"
-                    .into()
+                "with the source bank, only a bank statement sets the posted day; the source books changes that".into()
             }
             (_, Some(_)) if !self.is_statement(FileSide::Payables) => {
-                "next_payment_run needs --complete payables".into()
+                "the next payment run needs a complete export of payables".into()
             }
             (_, Some(day)) if day < self.today => {
                 format!("next_payment_run {day} is before today, {} in UTC", self.today)

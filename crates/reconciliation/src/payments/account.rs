@@ -87,7 +87,7 @@ pub struct Account<'a> {
 impl FirmView {
     /// Fails if the owner cannot know all payments of `day` yet.
     pub fn check_posted_day(&self, day: Date) -> Result<(), PaymentError> {
-        let message = format!("posted_through {day} is after today, which is {} in UTC", self.today);
+        let message = format!("the posted day {day} is after today, which is {} in UTC", self.today);
         if day > self.today { Err(PaymentError::Invalid(message)) } else { Ok(()) }
     }
 

@@ -161,9 +161,7 @@ pub fn plan_statements(
     let posted_through = options.posted_through;
     posted_through.map_or(Ok(()), |day| firm.check_posted_day(day))?;
     if posted_through.is_some() && firm.source == Source::Books {
-        return Err(PaymentError::Invalid(
-            "the source is books, so only a complete export takes posted_through".into(),
-        ));
+        return Err(PaymentError::Invalid("the source is books, so only a complete export takes a posted day".into()));
     }
     let first_day = options.first_day.or(statements.iter().filter_map(BankStatement::get_first_day).min());
     let last_day = statements.iter().filter_map(BankStatement::get_last_day).max();
@@ -226,11 +224,11 @@ fn describe_days(firm: &FirmView, posted_through: Option<Date>, gap_days: &[Date
     Some(match (firm.source, posted_through, gap_days.iter().min()) {
         (_, _, Some(day)) => format!(
             "the files start after {day}, so no day is posted on {} trustlines and their credits are only pending; \
-             import a statement that starts by that day, or set --from to {day} if these files cover it",
+             import a statement that starts by that day, or set the option from to {day} if these files cover it",
             gap_days.len()
         ),
         (Source::Bank, None, _) => {
-            "the credits are only pending until you confirm their days with --posted-through".into()
+            "the credits are only pending until you confirm their days with the option posted-through".into()
         }
         (Source::Typed, ..) => "the source of payments is typed, so each credit awaits your decision; the source bank \
                                 books them by itself"

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
-use sinbrook_formats::calendar::to_protocol_date;
+use sinbrook_formats::calendar::{deserialize_date, to_protocol_date};
 use sinbrook_formats::import::bank::list_clear_number_keys;
 use sinbrook_formats::numbers::get_number_key;
 use sinbrook_protocol::ledger::{
@@ -36,6 +36,7 @@ pub struct CreditNoteRequest {
     pub invoice: Option<String>,
     /// The date on the credit note.
     #[schema(value_type = Option<String>, format = Date)]
+    #[serde(default, deserialize_with = "deserialize_date")]
     pub issue_date: Option<Date>,
     /// `record` answers `needs_confirmation`.
     pub decision: Option<PaymentDecision>,
@@ -61,6 +62,7 @@ pub struct PaymentRequest {
     pub announcement: Option<String>,
     /// The date on which the bank credited it.
     #[schema(value_type = Option<String>, format = Date)]
+    #[serde(default, deserialize_with = "deserialize_date")]
     pub value_date: Option<Date>,
     /// The id of the open transfer that it records, in full or in part.
     pub transfer: Option<String>,

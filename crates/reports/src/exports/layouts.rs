@@ -123,7 +123,7 @@ impl ExportOptions {
     pub fn check_accounts(&self) -> Result<(), ReportError> {
         if self.lacks_sage_code(&self.clearing_account) {
             return Err(ReportError::Invalid(format!(
-                "the Sage layout needs clearing_account, a nominal code of up to {SAGE_CODE_LENGTH} characters"
+                "the Sage layout needs the clearing account, a nominal code of up to {SAGE_CODE_LENGTH} characters"
             )));
         }
         Ok(())
@@ -132,7 +132,7 @@ impl ExportOptions {
     fn check_account_code(&self, trustline: &Trustline) -> Result<(), ReportError> {
         if self.lacks_sage_code(&trustline.account_code) {
             return Err(ReportError::Invalid(format!(
-                "the Sage layout needs an account_code of up to {SAGE_CODE_LENGTH} characters for {:?}",
+                "the Sage layout needs an account code of up to {SAGE_CODE_LENGTH} characters for {:?}",
                 trustline.get_peer_name()
             )));
         }

@@ -155,7 +155,7 @@ fn exports_each_invoice_as_a_payment_on_the_clearing_account() {
     let rows = export_rows(&network, "layout=quickbooks&allow_provisional=true").unwrap();
     let vendor_rows: Vec<_> = rows.iter().filter(|row| row.ends_with(",BAK01 (vendor)")).collect();
     assert!(matches!(vendor_rows[..], [row] if row.contains("Accounts Payable (A/P),25.00")), "{rows:?}");
-    assert!(export("sage").unwrap_err().to_string().contains("needs clearing_account"));
+    assert!(export("sage").unwrap_err().to_string().contains("needs the clearing account"));
     assert!(export("sage&clearing_account=1250").unwrap_err().to_string().contains("characters for \"=Farm, Ltd\""));
 }
 

@@ -32,6 +32,15 @@ impl IntoResponse for ReceiptResponse {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+pub(super) struct AskQuery {
+    /// Refuses input that is probably mistyped with 409 `implausible`. A client shows that to its user, and may repeat
+    /// the request without this parameter.
+    #[serde(default)]
+    pub ask: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 pub(super) struct IssueQuery {
     /// Raises this firm's `accepted_limit` if a credit note or an overpayment makes it owe more than that. For a
     /// queued document, that happens when it is sent.
@@ -95,7 +104,7 @@ async fn post_invoices(
 }
 
 /// Issue a document of any kind
-#[utoipa::path(post, path = "/v1/documents", tag = "documents", params(IssueQuery), request_body = DocumentRequest,
+#[utoipa::path(post, path = "/v1/documents", tag = "documents", params(IssueQuery, AskQuery), request_body = DocumentRequest,
     responses(
     (status = "2XX", description = "As for an invoice", body = Receipt),
     (status = 409, description = "`conflict`, or for a credit `possible_duplicate` or `needs_confirmation`",
@@ -105,8 +114,12 @@ async fn post_invoices(
 async fn post_document(
     State(service): ServiceState,
     Query(query): Query<IssueQuery>,
+    Query(AskQuery { ask }): Query<AskQuery>,
     Json(request): Json<DocumentRequest>,
 ) -> Result<ReceiptResponse, ApiError> {
+    if ask {
+        request.check_dates()?;
+    }
     Ok(ReceiptResponse(service.issue_document(request, query.raise_limit).await?))
 }
 

@@ -25,6 +25,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::auth::Access;
+use super::documents::AskQuery;
 use super::{ApiError, AppState, Query};
 
 /// A statement has only inline styles, so a browser may refuse everything else.
@@ -105,7 +106,7 @@ async fn get_signed_total(
 /// A `GET` by a clerk or an owner is recorded under the number in the header `Sinbrook-Export-Number`, which an import can
 /// attest as booked. A set-off of an exported period that arrives later is in the next period's export.
 #[utoipa::path(get, path = "/v1/notices/export", tag = "books",
-    params(ExportOptions, ExportQuery, Period, ProvisionalQuery, StaleQuery), responses(
+    params(ExportOptions, ExportQuery, Period, ProvisionalQuery, StaleQuery, AskQuery), responses(
     (status = 200, body = String, content_type = "text/csv"),
     (status = 409, description = "The period can get further set-offs, or earlier ones are in no export", body = ErrorBody),
     (status = 503, description = "A trustline has not caught up since the restart", body = ErrorBody)))]
@@ -114,11 +115,14 @@ async fn export_notices(
     method: Method,
     access: Access,
     Query(options): Query<ExportOptions>,
-    Query(query): Query<ExportQuery>,
+    (Query(query), Query(AskQuery { ask })): (Query<ExportQuery>, Query<AskQuery>),
     (Query(period), Query(provisional), Query(stale)): (Query<Period>, Query<ProvisionalQuery>, Query<StaleQuery>),
 ) -> Result<Response, ApiError> {
     // An auditor's copy, or a request without a body, does not reach the accounting system.
     let is_recorded = method == Method::GET && access.caller.role > Role::ReadOnly;
+    if ask && is_recorded {
+        state.service.check_export_overlap(&query, period).await?;
+    }
     let download = Download::plan_accounting_export(options, query, (period, provisional, stale), is_recorded)?;
     send_download(state, download).await
 }

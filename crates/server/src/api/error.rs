@@ -55,7 +55,7 @@ impl From<ServiceError> for ApiError {
             Forbidden | ReadOnly => StatusCode::FORBIDDEN,
             TooManyAttempts => StatusCode::TOO_MANY_REQUESTS,
             NotFound => StatusCode::NOT_FOUND,
-            AlreadySent | Conflict | HoldEnded | NeedsConfirmation | NotFinal | PossibleDuplicate
+            AlreadySent | Conflict | HoldEnded | Implausible | NeedsConfirmation | NotFinal | PossibleDuplicate
             | UnexportedSetOffs => StatusCode::CONFLICT,
             CursorExpired | InvitationRefused => StatusCode::GONE,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,

@@ -49,7 +49,10 @@ pub(super) fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Service
     axum::Json::from_bytes(bytes).map(|json| json.0).map_err(|rejection| {
         let cause = std::error::Error::source(&rejection).map_or_else(|| rejection.body_text(), ToString::to_string);
         match rejection.status() {
-            StatusCode::UNPROCESSABLE_ENTITY => ServiceError::invalid(cause),
+            // The position helps only with a syntax error.
+            StatusCode::UNPROCESSABLE_ENTITY => {
+                ServiceError::invalid(cause.rsplit_once(" at line ").map_or(&*cause, |parts| parts.0))
+            }
             _ => ServiceError::bad_request(format!("the body is not JSON: {cause}")),
         }
     })

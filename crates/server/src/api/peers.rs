@@ -10,7 +10,8 @@ use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{ApiError, AppState, Json, JsonResult, Path, ServiceState};
+use super::documents::AskQuery;
+use super::{ApiError, AppState, Json, JsonResult, Path, Query, ServiceState};
 
 /// The peer's code in this firm's accounting system, which the peer does not see.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -102,14 +103,15 @@ async fn unblock_peer(State(service): ServiceState, Path(id): Path<TrustlineId>)
 /// Approve the peer's new key
 ///
 /// Its previous key is refused from then on, and the log continues with the new one.
-#[utoipa::path(put, path = "/v1/trustlines/{id}/signing-key", tag = "trustlines", params(("id" = String, Path)),
+#[utoipa::path(put, path = "/v1/trustlines/{id}/signing-key", tag = "trustlines", params(("id" = String, Path), AskQuery),
     request_body = KeyApproval, responses((status = 200, body = KeyApproval)))]
 async fn approve_peer_key(
     State(service): ServiceState,
     Path(id): Path<TrustlineId>,
+    Query(AskQuery { ask }): Query<AskQuery>,
     Json(approval): Json<KeyApproval>,
 ) -> JsonResult<KeyApproval> {
-    Ok(Json(service.approve_peer_key(id, approval).await?))
+    Ok(Json(service.approve_peer_key(id, approval, ask).await?))
 }
 
 /// Write a trustline off

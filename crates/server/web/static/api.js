@@ -1,6 +1,6 @@
 // The node's HTTP API. The token travels only in a header, which another site cannot make the browser send.
 
-import { translateMessage } from "./labels.js";
+import { describeError } from "./labels.js";
 
 /** @typedef {Record<string, string | number | boolean | null | undefined>} Query */
 /**
@@ -81,9 +81,9 @@ export function canWrite() {
 /** An error response of the node, in the page's own terms. */
 class ApiError extends Error {
   /** @param {import("#api").ErrorDetail} detail */
-  constructor({ code, message }) {
-    super(translateMessage(message));
-    this.code = code;
+  constructor(detail) {
+    super(describeError(detail));
+    this.code = detail.code;
   }
 }
 

@@ -1,4 +1,4 @@
-// The page's label for each field of the API. Forms and error messages both take them from here.
+// The page's label for each field of the API. Forms and the texts of errors both take them from here.
 
 import { formatAmount, formatKeyword } from "./format.js";
 
@@ -33,26 +33,6 @@ const LABELS = {
   yearly_numbers: "Invoice numbers restart each year",
 };
 
-/** Advice that the page words differently. @type {[RegExp, string][]} */
-const REWORDINGS = [
-  [/set evidence=false/, "choose the format “JSON without signatures”"],
-  [/set earlier to include/, "choose “Include them”"],
-  [/set it to skip/, "choose “Skip them”"],
-  [/(such as|as in) --/, "for example set --"],
-  [/`sinbrook exclude --release`/, "you release it"],
-  [/, or run `sinbrook posted-through`/, " under “Options and columns”"],
-  [/`sinbrook source books`/, "“Change source”"],
-  [/a credit_note/, "a credit note"],
-  [/import it as a bank statement/, "import it on the tab “Bank statement”"],
-  [/`sinbrook withdraw` deletes it/, "“Withdraw” under Documents deletes it"],
-];
-
-/** The options of the command line that take a value. */
-const VALUE_OPTIONS = ["columns", "date_order", "decimal_separator", "encoding", "seller"];
-
-/** Matches quoted text, which stays as it is, an option of the command line, or the name of a field. */
-const TOKEN_PATTERN = /"(?:[^"\\]|\\.)*"|`[^`]*`|(?<=^| )--([a-z-]+)|\b([a-z]+(?:_[a-z]+)+)\b/g;
-
 /** @param {string} name A field or query parameter of the API. */
 export function getLabel(name) {
   return LABELS[name] ?? formatKeyword(name);
@@ -70,15 +50,48 @@ export function describeSettings(settings) {
   return Object.entries(settings).map(([name, value]) => `${getLabel(name)}: ${formatSetting(value)}`);
 }
 
+/** @param {string} message A message of the node, which starts in lower case and has no final stop. */
+export function formatSentence(message) {
+  return message.charAt(0).toUpperCase() + message.slice(1) + (/[.?]$/.test(message) ? "" : ".");
+}
+
+/** @typedef {(parameters: Record<string, string>) => string | undefined} ErrorText */
+
+/** @type {ErrorText} */
+function describeLimits({ debt, limit, peer_name, own_field, peer_field }) {
+  if (!debt) return undefined;
+  const own = own_field ? ` You must raise “${getLabel(own_field)}” to that amount.` : "";
+  const peer = peer_field ? ` ${peer_name} must raise its own “${getLabel(peer_field)}” to that amount.` : "";
+  return `The debt would be ${formatAmount(debt)}, which exceeds the limit of ${formatAmount(limit)}.${own}${peer}`;
+}
+
 /**
- * Returns a message of the node as a sentence that names fields by their labels.
- * @param {string} message
+ * The texts of the errors whose messages name options of the API or the command line, by code.
+ * @type {Record<string, ErrorText>}
  */
-export function translateMessage(message) {
-  const rewordedMessage = REWORDINGS.reduce((text, pair) => text.replace(...pair), message);
-  const text = rewordedMessage.replace(TOKEN_PATTERN, (token, option, field) => {
-    const name = option?.replaceAll("-", "_") ?? field;
-    return option || field in LABELS ? `“${getLabel(name)}”${VALUE_OPTIONS.includes(name) ? " to" : ""}` : token;
-  });
-  return text.charAt(0).toUpperCase() + text.slice(1) + (/[.?]$/.test(text) ? "" : ".");
+const ERROR_TEXTS = {
+  over_limit: describeLimits,
+  over_own_limit: describeLimits,
+  unconfirmed_layout: ({ columns }) =>
+    `Nothing is posted, because these columns are not understood: ${columns}. Preview the file, and say what they mean.`,
+  unconfirmed_side: ({ cause }) =>
+    `Nothing is posted, because the side of the file is not known: ${cause}. Preview the file, and choose its side.`,
+  needs_attestation: ({ posted_through }) =>
+    `Nothing is posted. Set “${getLabel("posted_through")}”, for example to ${posted_through}, and “${getLabel("set_offs_through")}”.`,
+  needs_confirmation: ({ concern }) => concern && `Nothing is posted, because ${concern}. Preview the file again.`,
+  not_final: ({ date, peer_name, cause }) =>
+    `${date ? `${date} can get further entries until 00:10 UTC on the next day` : `The period can get further entries with ${peer_name}, because ${cause}`}. Choose an earlier period, try again later, or set “${getLabel("allow_provisional")}”. The next period's file will not have those entries.`,
+  unexported_set_offs: ({ peer_name, date }) =>
+    `Set-offs with ${peer_name} from ${date} on are before this period, and in no export. Export their period first, choose “Include them”, or choose “Skip them” if they are booked already.`,
+  catching_up: ({ option, peer_name }) =>
+    ({
+      evidence:
+        "The other firm has not signed its last entry yet. Try again, or choose the format “JSON without signatures”.",
+      allow_stale: `${peer_name ? `The figures of ${peer_name} may be out of date. Wait until every firm is connected` : "This node was restored, and may lack a trustline. Confirm the restore and wait a day"}, or set “${getLabel("allow_stale")}”.`,
+    })[option],
+};
+
+/** @param {import("#api").ErrorDetail} error Returns its text for the page. */
+export function describeError({ code, message, parameters = {} }) {
+  return ERROR_TEXTS[code]?.(parameters) ?? formatSentence(message);
 }

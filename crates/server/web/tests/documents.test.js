@@ -12,7 +12,7 @@ test("names the shortfall and the page's field for a refused invoice, and approv
   await mill.sendDocument("New invoice", { Number: "M-1", Amount: "5099.50" });
   await mill.waitForText(
     "dialog .error",
-    /exceeds the limit of 5000.00 by 99.50.*“You may owe them”.*“They may owe you”/,
+    /exceeds the limit of 5,000.00.*You must raise “They may owe you”.*Bakery.*“You may owe them”/,
   );
   await mill.submitDialog({ Amount: "400" }, "Send");
   await mill.waitForText("tr", /400\.00\s*Awaiting approval/);
@@ -169,4 +169,17 @@ test("warns before it withdraws a document that was queued before a restart", as
   await mill.submitDialog({}, "Withdraw anyway");
   await mill.getCard("Queued documents").waitFor({ state: "hidden" });
   assert.equal((await mill.node.getTrustline(id)).pending_count, 0);
+});
+
+test("asks about a distant due date, and keeps the form if the user cancels", async () => {
+  const { mill, bakery } = await startPair();
+  await mill.showTrustline(bakery);
+  await mill.sendDocument("New invoice", { Number: "A", Amount: "5", "Due date": "2172-01-01" });
+  const question = mill.page.getByRole("dialog", { name: "Check this" });
+  await question.getByRole("button", { name: "Cancel" }).click();
+  await mill.waitForText("dialog .error", "over two years from today");
+  assert.deepEqual((await mill.node.sendRequest("GET", "/v1/invoices")).items, []);
+  await mill.submitDialog({}, "Send");
+  await question.getByRole("button", { name: "Continue anyway" }).click();
+  await mill.waitForText(".toast", "Saved");
 });

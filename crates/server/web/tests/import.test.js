@@ -14,10 +14,10 @@ test("gives advice that the page's fields can follow, and imports with totals, s
   await mill.chooseFiles({
     "a.csv": ["Who;number;amount;due_date;status", ...rows, "Farm;F-1;1,00;;open", "Dairy;D-1;7,50;;draft"],
   });
-  await mill.waitForText(".error", /o column for counterparty.*set “Columns” to "counterparty=NAME"/);
+  await mill.waitForText(".error", /o column for counterparty.*set the option columns to "counterparty=NAME"/);
   await mill.page.getByLabel("Columns", { exact: true }).fill('"counterparty=Who"');
   await mill.page.keyboard.press("Tab");
-  await mill.waitForText(".error", /ow 2.*is ambiguous.*set “Date order” to day-first/);
+  await mill.waitForText(".error", /ow 2.*is ambiguous.*set the option date-order to day-first/);
   await mill.page.getByLabel("Date order").selectOption("day_first");
   await mill.waitForText("tr", /Farm.*Refused.*o trustline/);
   await mill.waitForText(".totals", /New 25 rows, 50\.00/);

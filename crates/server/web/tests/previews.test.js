@@ -7,7 +7,7 @@ import { startPair, startWithInvoice, TODAY } from "./firm.js";
 test("refuses a bank statement on the tab of invoices", async () => {
   const { mill } = await startPair();
   await mill.previewFiles("Invoices", { "a.csv": ["date,counterparty,amount,reference", `${TODAY},B-1,80.00,Thanks`] });
-  await mill.waitForText(".error", /may be a bank statement.*tab “Bank statement”/);
+  await mill.waitForText(".error", /may be a bank statement.*import it as a bank statement/);
 });
 
 test("adds only amounts of one currency", async () => {

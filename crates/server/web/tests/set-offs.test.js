@@ -125,7 +125,7 @@ test("downloads reports, and one firm's statements without the others' invoices"
   await exportCard.getByLabel("Include today's notices, which can still grow").check();
   await exportCard.getByLabel("Program").selectOption("Sage 50");
   await bakery.clickButton("Download", exportCard);
-  await bakery.waitForText(".error", "“Clearing account”");
+  await bakery.waitForText(".error", "needs the clearing account");
   await exportCard.getByLabel("Clearing account").fill("1250");
   assert.match((await bakery.downloadFile("Download", exportCard)).text, /C-1,1250,.*300\.50/);
   assert.match((await bakery.downloadFile("Download", bakery.getCard("Journal export"))).text, /300\.50/);

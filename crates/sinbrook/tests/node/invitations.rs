@@ -89,7 +89,7 @@ fn new_invitation_recovers_the_log_of_a_firm_that_nobody_can_dial() {
 #[test]
 fn says_so_when_neither_firm_can_dial() {
     let (mill, bakery) = (launch_without_listener("Mill"), launch_without_listener("Bakery"));
-    assert!(mill.run_failing(&["invite"]).contains("peer_address"));
+    assert!(mill.run_failing(&["invite"]).contains("peer address"));
 
     let unused_node = TestNode::create("Unused");
     let invitation =
@@ -182,7 +182,7 @@ fn csv_file_invites_new_accounts_and_sets_the_limits_of_known_ones() {
     let arguments = ["accounts", path.to_str().unwrap()];
 
     fs::write(&path, "account_code,granted_limit\nC-1,5\nc-1,6\n").unwrap();
-    assert!(mill.run_failing(&arguments).contains("row 3: account_code \"c-1\" is also in row 2"));
+    assert!(mill.run_failing(&arguments).contains("row 3: the account code \"c-1\" is also in row 2"));
 
     fs::write(
         &path,

@@ -30,6 +30,7 @@ mod paths;
 mod payments;
 mod peers;
 mod proxy;
+mod questions;
 mod receipts;
 mod recovery;
 mod relays;

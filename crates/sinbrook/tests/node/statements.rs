@@ -115,7 +115,7 @@ fn repeat_after_a_kill_leaves_the_exact_balances() {
 #[test]
 fn source_reaches_a_later_trustline_and_outlasts_an_empty_disk() {
     let [mut mill, bakery] = ["Mill", "Bakery"].map(TestNode::launch);
-    assert!(mill.run_failing(&["source", "bank"]).contains("--from"));
+    assert!(mill.run_failing(&["source", "bank"]).contains("option from"));
     mill.run_json(&["source", "books"]);
     let trustline = open_trustline(&mill, &bakery);
     mill.post_invoice(trustline, "M-1", "100").unwrap();

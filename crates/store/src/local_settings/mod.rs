@@ -134,7 +134,7 @@ impl LocalSettings {
         validate_label("account_code", account_code)?;
         match self.find_account(account_code).filter(|id| Some(*id) != owner) {
             Some(_) => Err(format!(
-                "account_code {account_code:?} already belongs to another firm; search the trustlines for that code"
+                "the account code {account_code:?} already belongs to another firm; search the trustlines for that code"
             )),
             None => Ok(()),
         }

@@ -79,7 +79,7 @@ fn names_the_cause_of_a_bad_statement() {
         (CAMT.replace("BkToCstmrStmt", "CstmrCdtTrfInitn"), "or BkToCstmrStmt/Stmt or"),
         ("28.12.2026;Deli A-1;500,00;EUR\n29.12.2026;Deli A-2;300,00;EUR".into(), "header row"),
         ("date,amount,memo,d/c\n2027-01-05,5,A,Z".into(), "row 2: column \"d/c\": \"Z\" is not debit or credit"),
-        ("date,amount,memo\n01/02/2027,5,A".into(), "--date-order"),
+        ("date,amount,memo\n01/02/2027,5,A".into(), "option date-order"),
         ("date,amount,memo\n28/12/26,5,A".into(), "a two-digit year may come first"),
         ("date,amount,memo\n,5,A\n2027-01-04,5,B".into(), "row 2: column \"date\": it is empty"),
         ("payer,amount\nDeli,5".into(), "no column for value_date, reference"),

@@ -69,12 +69,12 @@ impl AmountReader {
         }
         let ambiguity = match total_field {
             Some(Field::NetAmount) if !has_tax => Some(format!(
-                "column {net_name:?} excludes tax; export the total, or set --columns \"amount={net_name}\""
+                "column {net_name:?} excludes tax; export the total, or set the option columns to \"amount={net_name}\""
             )),
             Some(Field::Amount) if has_tax && !mapping.is_given(Field::Tax) && !mapping.is_given(Field::Amount) => {
                 Some(format!(
                     "column {amount_name:?} may or may not include {tax_name:?}; \
-                     set --columns \"tax={tax_name}\" to add it, or --columns tax= if it is included"
+                     set the option columns to \"tax={tax_name}\" to add it, or to tax= if it is included"
                 ))
             }
             Some(Field::NetAmount)
@@ -84,7 +84,7 @@ impl AmountReader {
             {
                 Some(format!(
                     "column {tax_name:?} may have tax rates; export the total or the tax amounts, \
-                     or set --columns \"tax={tax_name}\" if these are amounts"
+                     or set the option columns to \"tax={tax_name}\" if these are amounts"
                 ))
             }
             _ => None,
@@ -215,8 +215,8 @@ impl AmountReader {
         if self.may_be_total && (Amount(1)..=open.unwrap_or_default()).contains(&paid) {
             let name = cells.get_name(Field::OpenAmount);
             let cause = format!(
-                "it may or may not include the paid {paid}; set --columns \"total={name}\" if it does, \
-                 or else --columns \"open_amount={name}\""
+                "it may or may not include the paid {paid}; set the option columns to \"total={name}\" if it does, \
+                 or else to \"open_amount={name}\""
             );
             return Err(cells.create_error(row, Field::OpenAmount, cause));
         }
@@ -248,7 +248,7 @@ impl AmountReader {
         let name = cells.get_name(Field::Balance);
         let cause = format!(
             "it looks like a running balance; export the open amount of each invoice, \
-             or set --columns \"open_amount={name}\" if this is it"
+             or set the option columns to \"open_amount={name}\" if this is it"
         );
         Err(cells.create_error(row, Field::Balance, cause))
     }

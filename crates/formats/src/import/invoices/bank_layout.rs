@@ -32,6 +32,6 @@ pub(super) fn check_no_bank_statement(cells: &CellReader, mapping: &ColumnMappin
     }
     Err(ImportError::Option(format!(
         "the file may be a bank statement, because its only numbers are in column {name:?}; \
-         import it as a bank statement, or set --columns \"number={name}\" if its rows are invoices"
+         import it as a bank statement, or set the option columns to \"number={name}\" if its rows are invoices"
     )))
 }

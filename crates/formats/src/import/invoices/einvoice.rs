@@ -127,13 +127,14 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
             return Ok(());
         }
         DocumentType::Receipt if !mapping.is_given(Field::Kind) => {
-            let reason =
-                format!("its type {code} repeats a cash register's receipt; if it is owed, set --columns kind=");
+            let reason = format!(
+                "its type {code} repeats a cash register's receipt; if it is owed, set the option columns to kind="
+            );
             item.status = ItemStatus::Closed(Closure::Void, reason);
         }
         _ if let Some(code) = paid_process.filter(|_| is_invoice && may_be_collected) => {
             let reason = format!(
-                "by its business process {code} it is paid already; if it is not, set --columns payment_method="
+                "by its business process {code} it is paid already; if it is not, set the option columns to payment_method="
             );
             item.status = ItemStatus::Closed(Closure::Void, reason);
         }

@@ -290,7 +290,9 @@ impl<'a> RowReader<'a> {
             (_, Some(row_type), _) => return Ok(row_type),
             (Some(name), None, _) => {
                 let name = to_nfc(name);
-                return Err(format!("its type {name:?} is unknown; if all rows are invoices, set --columns kind="));
+                return Err(format!(
+                    "its type {name:?} is unknown; if all rows are invoices, set the option columns to kind="
+                ));
             }
             (None, None, None) => {}
         }
@@ -322,7 +324,7 @@ impl<'a> RowReader<'a> {
             (Layout::Odoo, Some(row_type)) if ODOO_PREFIXES.contains(&fold_word(prefix).as_str()) => Ok(row_type),
             _ if is_doubtful && !is_negative() && !is_applied_credit() => Err(format!(
                 "{number:?} may be an invoice, a credit note or a bill; export the column \"Type\", \
-                 or set --columns kind= if all such rows are invoices"
+                 or set the option columns to kind= if all such rows are invoices"
             )),
             // Money on account has no number, or a reference such as `BACS` that other rows share.
             _ if is_open_item && is_negative() && !number.contains(char::is_numeric) => Ok(RowType::Payment),

@@ -141,7 +141,9 @@ impl SideEvidence {
             _ => "",
         };
         if let Some(side) = options.side.filter(|_| !contradiction.is_empty()) {
-            return Err(ImportError::Option(format!("side is {side}, but {contradiction}; check the file and --side")));
+            return Err(ImportError::Option(format!(
+                "side is {side}, but {contradiction}; check the file and the option side"
+            )));
         }
         let question = match &self.payables_cause {
             Some(cause) => format!("{cause}, so it may list what this firm owes"),

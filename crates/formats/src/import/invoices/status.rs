@@ -102,6 +102,6 @@ pub(super) fn read_flag(text: &str, if_set: RowStatus, if_unset: RowStatus) -> R
 fn describe_unknown_value(Column { name, .. }: Column, text: &str) -> String {
     format!(
         "{text:?} in column {name:?} is not understood, and could change the debt; \
-         if it does not, set --columns \"ignore={name}\""
+         if it does not, set the option columns to \"ignore={name}\""
     )
 }

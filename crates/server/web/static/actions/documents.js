@@ -2,6 +2,7 @@
 
 import { hasErrorCode, isOwner, sendJson } from "../api.js";
 import { createActionButton, createFormButton, createWriteButton, openFormDialog } from "../components/form.js";
+import { sendWithQuestion } from "../components/question.js";
 import { reportReceipt } from "../components/toast.js";
 import { formatAmount, formatDocument, formatFirm } from "../format.js";
 
@@ -131,12 +132,12 @@ async function issueDocument(request, handleIssued) {
   const subject = isDuplicate
     ? `The end of announcement ${request.number}, with no further payment,`
     : formatDocument(request);
-  const send = async (/** @type {boolean} */ raise_limit) => {
-    reportReceipt(subject, await sendJson("POST", "/v1/documents", request, { raise_limit }), advice);
+  const send = async (/** @type {boolean} */ raise_limit, ask = false) => {
+    reportReceipt(subject, await sendJson("POST", "/v1/documents", request, { raise_limit, ask }), advice);
     handleIssued?.();
   };
   try {
-    await send(false);
+    await sendWithQuestion((ask) => send(false, ask && !request.decision));
   } catch (error) {
     if (hasErrorCode(error, "possible_duplicate") || hasErrorCode(error, "needs_confirmation")) {
       const answer = (/** @type {string} */ decision) => issueDocument({ ...request, decision }, handleIssued);

@@ -2,6 +2,8 @@
 
 import { recordKeyReplacement, sendJson, sendRequest, setToken } from "../api.js";
 import { createOwnerFormButton } from "../components/form.js";
+import { sendWithQuestion } from "../components/question.js";
+import { showToast } from "../components/toast.js";
 import { formatFirm } from "../format.js";
 
 /** @import { NewKey, OwnKeys, Trustline } from "#api" */
@@ -34,9 +36,10 @@ export function createApproveKeyButton(trustline) {
     fields: [{ name: "signing_key", label: "Their new key" }],
     submitLabel: "Approve",
   };
-  return createOwnerFormButton("Approve new key", content, (values) =>
-    sendJson("PUT", `/v1/trustlines/${trustline.id}/signing-key`, values),
-  );
+  return createOwnerFormButton("Approve new key", content, async (values) => {
+    await sendWithQuestion((ask) => sendJson("PUT", `/v1/trustlines/${trustline.id}/signing-key`, values, { ask }));
+    showToast("saved", `${formatFirm(trustline)} can now connect only with its new key.`);
+  });
 }
 
 /** @param {OwnKeys} keys */

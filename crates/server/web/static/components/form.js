@@ -82,6 +82,7 @@ export function openFormDialog({ title, note, details, fields = [], submitLabel 
   const cancelButton = createButton("Cancel", () => dialog.close());
   const form = createForm(fields, submitLabel, submitAndClose, cancelButton);
   const dialog = openDialog(title, createNote(note), details, form);
+  return dialog;
 }
 
 /**

@@ -9,7 +9,7 @@ import { createTrustlineLink } from "../components/list.js";
 import { createLiveRegion, refreshRegions } from "../components/live-region.js";
 import { createBadge, createBox, createButton, createElement, createNote } from "../dom.js";
 import { formatAmount, parseCents } from "../format.js";
-import { translateMessage } from "../labels.js";
+import { formatSentence } from "../labels.js";
 import { listInvoiceButtons, loadInvoices } from "./documents.js";
 import { loadHolds } from "./holds.js";
 
@@ -71,7 +71,7 @@ function loadPages(limit) {
  */
 function listRows([{ items: invoices }, { items: payments }, { items }]) {
   const createItemRow = (/** @type {AttentionItem} */ item) =>
-    createRow(item, item.kind, translateMessage(item.message), [createItemButton(item)]);
+    createRow(item, item.kind, formatSentence(item.message), [createItemButton(item)]);
   const increases = invoices.flatMap((invoice) =>
     findIncrease(invoice) ? { ...invoice, ...findIncrease(invoice) } : [],
   );

@@ -12,7 +12,7 @@ import {
 import { showToast } from "../components/toast.js";
 import { createBadge, createCard } from "../dom.js";
 import { formatDocument, formatKeyword } from "../format.js";
-import { describeSettings, translateMessage } from "../labels.js";
+import { describeError, describeSettings } from "../labels.js";
 
 /** @import { QueuedDocument, RefusedDocument } from "#api" */
 /** @import { Page, Query } from "../api.js" */
@@ -33,6 +33,7 @@ const QUEUE_REASONS = {
   reservation: "It waits for a set-off that is under way.",
   no_answer: "The other firm has not answered yet.",
   key_blocked: "The other firm's key is blocked.",
+  key_refused: "The other firm has blocked your key, or has yet to approve it.",
   restored: "It comes from a backup, and waits until you confirm the restore.",
 };
 
@@ -58,7 +59,7 @@ function createWithdrawButton(document) {
     note: "The other firm may already have it. In that case it is still saved when that firm is online again.",
     submitLabel: "Withdraw anyway",
   };
-  return ["peer_offline", "key_blocked"].includes(document.reason) && createFormButton("Withdraw", content, withdraw);
+  return document.can_force_withdrawal && createFormButton("Withdraw", content, withdraw);
 }
 
 /**
@@ -117,7 +118,7 @@ export function createOutboxCards(trustline_id) {
   /** @type {Column<RefusedDocument>[]} */
   const refusedColumns = [
     ...commonColumns,
-    { title: "Cause", style: "prose", render: ({ error }) => translateMessage(error.message) },
+    { title: "Cause", style: "prose", render: ({ error }) => describeError(error) },
     createButtonColumn(({ id }) => [createActionButton("Dismiss", () => sendRequest("DELETE", `/v1/refusals/${id}`))]),
   ];
   return [

@@ -4,6 +4,7 @@ import { isOwner } from "../api.js";
 import { downloadFile } from "../components/download.js";
 import { createForm } from "../components/form.js";
 import { createApiLoader, createList } from "../components/list.js";
+import { sendWithQuestion } from "../components/question.js";
 import { createBox, createCard, createNote, createPageHeading } from "../dom.js";
 import { formatTime } from "../format.js";
 
@@ -132,12 +133,15 @@ const EXPORT_COLUMNS = [
 function createReportCard({ title, note, path, fields }, trustlineId) {
   const shownFields = fields.filter(({ type }) => !trustlineId || type !== "trustline");
   const form = createForm(shownFields, "Download", ({ trustline_id = trustlineId, ...values }) =>
-    downloadFile("GET", path, {
-      ...values,
-      earlier: values.earlier !== ASK && values.earlier,
-      trustline_id: trustline_id !== ALL_FIRMS && trustline_id,
-      ...(values.format === UNSIGNED_JSON && { format: "json", evidence: "false" }),
-    }),
+    sendWithQuestion((ask) =>
+      downloadFile("GET", path, {
+        ...values,
+        ask,
+        earlier: values.earlier !== ASK && values.earlier,
+        trustline_id: trustline_id !== ALL_FIRMS && trustline_id,
+        ...(values.format === UNSIGNED_JSON && { format: "json", evidence: "false" }),
+      }),
+    ),
   );
   return createCard(title, createNote(note), form);
 }

@@ -13,7 +13,7 @@ import {
 import { showToast } from "../components/toast.js";
 import { createCard } from "../dom.js";
 import { formatCount } from "../format.js";
-import { translateMessage } from "../labels.js";
+import { formatSentence } from "../labels.js";
 
 /** @import { OpenTransfer } from "#api" */
 
@@ -31,7 +31,7 @@ function listTransferButtons({ id, trustline_id, peer_name, is_from_peer, resolu
   // An amount in another currency is no default.
   const amount = currency ? undefined : transfer.amount.replace("-", "");
   const initialValues = { number, value_date, amount, invoices: invoices.join("\n") };
-  const cause = translateMessage(transfer.message);
+  const cause = formatSentence(transfer.message);
   /** @type {import("../components/form.js").FormContent} */
   const returnContent = {
     title: "Return or refund",
@@ -60,7 +60,7 @@ function createListCard(title, query) {
     { title: "Date", style: "nowrap", render: ({ value_date }) => value_date },
     { title: "Reference", render: ({ reference, invoices, number }) => reference || invoices.join(", ") || number },
     createAmountColumn("Amount", "amount"),
-    { title: "Cause", style: "prose", render: ({ message }) => translateMessage(message) },
+    { title: "Cause", style: "prose", render: ({ message }) => formatSentence(message) },
     createButtonColumn(listTransferButtons),
   ];
   return createCard(title, createList({ load: createApiLoader("/v1/transfers", query), columns }));

@@ -32,7 +32,7 @@ import {
   formatProvisionalAmount,
   formatTime,
 } from "../format.js";
-import { getLabel, translateMessage } from "../labels.js";
+import { formatSentence, getLabel } from "../labels.js";
 import { listAccountCards } from "./debt-accounts.js";
 import { createDocumentsCard } from "./documents.js";
 import { createHoldsCard } from "./holds.js";
@@ -154,8 +154,8 @@ function createFirmCard(trustline) {
     "Registration number": peer.registration_number,
     "Postal address": peer.postal_address,
     Connection: `${state} since ${formatTime(connection.since)}`,
-    Cause: connection.message && translateMessage(connection.message),
-    Problem: violation && translateMessage(violation),
+    Cause: connection.message && formatSentence(connection.message),
+    Problem: violation && formatSentence(violation),
     Key: trustline.peer_signing_key,
     "Key blocked": block && [formatTime(block.blocked_at), block.note].filter(Boolean).join(": "),
     "Written off": write_off && [formatTime(write_off.written_off_at), write_off.note].filter(Boolean).join(": "),

@@ -54,7 +54,10 @@ export function listTrustlineBadges({ open, connection, closed_by, write_off, bl
   const connectionBadges = {
     direct: () => createBadge("online"),
     relayed: () => createBadge("online", "Online by relay"),
-    disconnected: () => createBadge("offline", createElement("span", {}, "Offline for ", createAge(connection.since))),
+    disconnected: () =>
+      connection.cause === "key_refused"
+        ? createBadge("blocked_key", "Your key is refused")
+        : createBadge("offline", createElement("span", {}, "Offline for ", createAge(connection.since))),
   };
   return [
     !open && (closed_by ? createBadge("closed", CLOSED_LABELS[closed_by]) : createBadge("queued")),

@@ -94,7 +94,10 @@ fn resolves_ambiguous_values_by_options() {
     let mut query = String::from("columns=counterparty=Wer, number=was, amount=Betrag, issue_date=Datum");
     for (column, option, value) in [("Betrag", "decimal-separator", "comma"), ("Datum", "date-order", "month_first")] {
         let message = list_file(text, &query).unwrap_err();
-        assert!(message.starts_with(&format!("row 2: column {column:?}")) && message.contains(&format!("--{option}")));
+        assert!(
+            message.starts_with(&format!("row 2: column {column:?}"))
+                && message.contains(&format!("the option {option}"))
+        );
         query += &format!("&{}={value}", option.replace('-', "_"));
     }
     assert_eq!(summarize_file(text, &query).1, ["Invoice 7 to Nord: 1240.00 2027-01-02"]);
@@ -103,7 +106,7 @@ fn resolves_ambiguous_values_by_options() {
 #[test]
 fn reads_another_encoding_by_option() {
     let bytes = b"counterparty,number,amount\nCaf\xe9,1,5\n";
-    assert!(list_file(bytes, "").unwrap_err().contains("--encoding"));
+    assert!(list_file(bytes, "").unwrap_err().contains("option encoding"));
     assert_eq!(list_file(bytes, "encoding=windows-1252").unwrap().items[0].counterparty, "Café");
 }
 

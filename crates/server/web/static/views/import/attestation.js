@@ -4,7 +4,7 @@ import { createForm } from "../../components/form.js";
 import { createAmountColumn, createArrayLoader, createList, createTrustlineLink } from "../../components/list.js";
 import { createBadge, createBox, createElement, createNote } from "../../dom.js";
 import { formatAmount } from "../../format.js";
-import { translateMessage } from "../../labels.js";
+import { describeError, formatSentence } from "../../labels.js";
 
 /** @import { AccountChange, ExportSummary, ImportSummary } from "#api" */
 /** @import { Field } from "../../components/fields.js" */
@@ -77,7 +77,7 @@ export function renderSummary({ accounts, attestation, concerns }) {
     createAmountColumn("Old balance", "old_balance"),
     createAmountColumn("New balance", "new_balance"),
     ...(hasPayables ? [{ title: "In your payables", render: formatPayableAmount }] : []),
-    { title: "Result", render: ({ state, error }) => (error ? translateMessage(error.message) : createBadge(state)) },
+    { title: "Result", render: ({ state, error }) => (error ? describeError(error) : createBadge(state)) },
   ];
   const isUnchanged = (/** @type {AccountChange} */ account) => Number(account.old_balance === account.new_balance);
   const sortedAccounts = accounts.toSorted((first, second) => isUnchanged(first) - isUnchanged(second));
@@ -87,7 +87,7 @@ export function renderSummary({ accounts, attestation, concerns }) {
   );
   const lastExport = attestation?.set_off_export ? describeExport(attestation.set_off_export) : "None";
   return [
-    ...concerns.map((concern) => createBox("warning-message", translateMessage(concern))),
+    ...concerns.map((concern) => createBox("warning-message", formatSentence(concern))),
     attestation?.is_proposal === false &&
       createNote(`Payments up to ${attestation.posted_through} are in the files. Booked set-offs: ${lastExport}.`),
     attestation &&

@@ -6,7 +6,7 @@ import { createAmountColumn } from "../../components/list.js";
 import { createUploadCards } from "../../components/upload.js";
 import { createBox, createElement } from "../../dom.js";
 import { formatCount, parseCents } from "../../format.js";
-import { translateMessage } from "../../labels.js";
+import { formatSentence } from "../../labels.js";
 import { createPostForm, renderLayoutForm } from "./layout.js";
 import { buildTableQuery, listTableFields } from "./options.js";
 import { convertSkippedItem, FIRM_COLUMN, renderResults } from "./results.js";
@@ -68,7 +68,7 @@ function renderReports({ items: reports }, actions) {
   const skipped = reports.flatMap((report) => report.skipped.map(convertSkippedItem));
   const hasQuestions = !actions.post && items.some(({ state, transfer }) => state === "unmatched" && transfer);
   return [
-    ...warnings.map((warning) => createBox("warning-message", translateMessage(warning))),
+    ...warnings.map((warning) => createBox("warning-message", formatSentence(warning))),
     actions.post && proposed_posted_through && createDaysForm(proposed_posted_through, actions),
     ...renderResults({
       rows: /** @type {Row[]} */ ([...rows, ...skipped]),

@@ -6,7 +6,7 @@ import { createAmountColumn } from "../../components/list.js";
 import { createUploadCards } from "../../components/upload.js";
 import { createBox, createNote } from "../../dom.js";
 import { formatCount, formatDocument, parseCents } from "../../format.js";
-import { translateMessage } from "../../labels.js";
+import { formatSentence } from "../../labels.js";
 import { createQuestionForm, renderSideForm, renderSummary } from "./attestation.js";
 import { createPostForm, renderLayoutForm } from "./layout.js";
 import { buildTableQuery, listTableFields } from "./options.js";
@@ -85,7 +85,7 @@ function renderReports({ reports, exports }, actions) {
   const unlistedCount = reports.reduce((sum, { unlisted_row_count }) => sum + unlisted_row_count, 0);
   return [
     ...reports.flatMap(({ warnings }) =>
-      warnings.map((warning) => createBox("warning-message", translateMessage(warning))),
+      warnings.map((warning) => createBox("warning-message", formatSentence(warning))),
     ),
     ...(summary ? renderSummary(summary) : []),
     questionForm,

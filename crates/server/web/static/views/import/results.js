@@ -3,7 +3,7 @@
 import { createArrayLoader, createButtonColumn, createList } from "../../components/list.js";
 import { createBadge, createBox } from "../../dom.js";
 import { formatCents, formatCount, formatCurrencySuffix, formatFirm, formatKeyword } from "../../format.js";
-import { translateMessage } from "../../labels.js";
+import { describeError, formatSentence } from "../../labels.js";
 
 /** Shows the file's own name or code for a firm beside the name of its trustline. */
 export const FIRM_COLUMN = {
@@ -46,7 +46,7 @@ export function convertToPreview(row) {
 }
 
 /**
- * @template {{state: string, currency?: string | null, message?: string | null, error?: {message: string} | null}} Row
+ * @template {{state: string, currency?: string | null, message?: string | null, error?: import("#api").RowError | null}} Row
  * @param {object} options
  * @param {Row[]} options.rows
  * @param {string[]} options.stateOrder The order in which the states are listed.
@@ -78,7 +78,7 @@ export function renderResults({ rows, stateOrder, columns, listSearchTexts, getC
       {
         title: "Cause",
         style: "prose",
-        render: ({ error, message }) => (error || message) && translateMessage(error?.message ?? `${message}`),
+        render: ({ error, message }) => (error ? describeError(error) : message && formatSentence(message)),
       },
       createButtonColumn((row) => [createRowButton?.(row)]),
     ],
