@@ -40,7 +40,7 @@ pub struct ReservationEvent {
     pub role: Role,
     /// Whether the reservation cancels or restores debt.
     pub direction: Direction,
-    /// Whether a cancel on the edge can be restored once it has committed.
+    /// Whether a later lift can undo the reservation once it has committed.
     pub is_correctable: bool,
     /// The reserved amount.
     pub amount: Amount,

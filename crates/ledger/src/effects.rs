@@ -29,7 +29,7 @@ pub struct Debts {
     pub restorable_payable: Amount,
     /// What the peer may restore of its debt, in addition to cancelling `payable`.
     pub restorable_receivable: Amount,
-    /// Whether a later lift may restore what one cancels now.
+    /// Whether a later lift may undo what one cancels or restores now.
     pub is_correctable: bool,
     /// How much more this node may owe the peer once the open reservations have committed.
     pub available_credit: Amount,

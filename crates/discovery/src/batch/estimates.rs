@@ -1,45 +1,79 @@
-//! The estimates of the network's invoices that batches carry, and the thresholds for small amounts that follow from them.
+//! The estimates of the network's invoices that batches carry, and the threshold for small amounts that follows from them.
 //!
 //! Each batch moves a node's estimates one step toward its own invoices, and toward those of each neighbour. All steps are
 //! bounded, so a neighbour with false values counts for no more than an honest one.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use sinbrook_ledger::{Amount, Debts, LinkId};
+use sinbrook_ledger::{Amount, Debts, LinkId, Time};
 
 use crate::config::*;
 use crate::{Estimates, Magnitude};
-
-/// One node's estimates.
-#[derive(Debug, Default)]
-pub struct Estimator {
-    /// The amounts of the node's last documents in either role.
-    amounts: VecDeque<Magnitude>,
-    /// For the last documents that have raised a payable, whether another of the same amount would exceed the limit.
-    near_limit_flags: VecDeque<bool>,
-    /// The median invoice as a fractional [`Magnitude`], and the share of the invoices that are near their limits.
-    median: Option<f64>,
-    near_limit_share: f64,
-    /// The links whose estimates the node has merged since its last batch.
-    merged_links: BTreeSet<LinkId>,
-}
 
 fn add_sample<Sample>(samples: &mut VecDeque<Sample>, sample: Sample) {
     samples.truncate(SAMPLE_COUNT - 1);
     samples.push_front(sample);
 }
 
+/// The estimated mean of a value that each document has.
+#[derive(Debug, Default)]
+struct Mean {
+    /// The values of the node's last documents.
+    samples: VecDeque<u8>,
+    value: f64,
+}
+
+impl Mean {
+    /// Moves halfway to a `received` mean, which counts up to twice the `threshold` that depends on it.
+    fn merge_value(&mut self, received: u8, threshold: f64) {
+        self.value = self.value.midpoint(f64::from(received).min(2.0 * threshold));
+    }
+
+    fn update_value(&mut self) {
+        if !self.samples.is_empty() {
+            let own_value = self.samples.iter().copied().map(f64::from).sum::<f64>() / self.samples.len() as f64;
+            self.value += OWN_MEAN_WEIGHT * (own_value - self.value);
+        }
+    }
+}
+
+/// One node's estimates.
+#[derive(Debug, Default)]
+pub struct Estimator {
+    /// The amounts of the node's last documents in either role, and the network's median as a fractional [`Magnitude`].
+    amounts: VecDeque<Magnitude>,
+    median: Option<f64>,
+    /// See [`Estimates`].
+    near_limit_percent: Mean,
+    frequent_percent: Mean,
+    hop_count: Mean,
+    /// The edges that the node has committed since its last document.
+    commit_count: u8,
+    /// The last document that has raised the payable of each link.
+    purchase_times: BTreeMap<LinkId, Time>,
+    /// The links whose estimates the node has merged since its last batch.
+    merged_links: BTreeSet<LinkId>,
+}
+
 impl Estimator {
-    /// Takes a document that has changed `old_debts` to `debts`. Returns whether that has changed a debt.
-    pub fn record_document(&mut self, old_debts: Debts, debts: Debts) -> bool {
+    /// Takes a document that has changed `old_debts` of `link` to `debts`. Returns whether that has changed a debt.
+    pub fn record_document(&mut self, now: Time, link: LinkId, old_debts: Debts, debts: Debts) -> bool {
         let increase = (debts.payable - debts.receivable) - (old_debts.payable - old_debts.receivable);
         if increase > Amount::ZERO {
-            add_sample(&mut self.near_limit_flags, increase > debts.available_credit);
+            let is_near_limit = increase > debts.available_credit;
+            let is_frequent = self.purchase_times.insert(link, now).is_some_and(|time| now < time + ADMISSION_INTERVAL);
+            add_sample(&mut self.near_limit_percent.samples, 100 * u8::from(is_near_limit));
+            add_sample(&mut self.frequent_percent.samples, 100 * u8::from(is_frequent));
         }
         if increase != Amount::ZERO {
             add_sample(&mut self.amounts, Magnitude::from_amount(increase.abs()));
+            add_sample(&mut self.hop_count.samples, std::mem::take(&mut self.commit_count));
         }
         increase != Amount::ZERO
+    }
+
+    pub fn record_commit(&mut self) {
+        self.commit_count = self.commit_count.saturating_add(1);
     }
 
     /// Moves the estimates halfway to the arbitrary ones `received` on `link`, once in each batch.
@@ -51,8 +85,9 @@ impl Estimator {
             let median = self.median.get_or_insert(received);
             *median += ((received - *median) / 2.0).clamp(-MEDIAN_STEP, MEDIAN_STEP);
         }
-        let share = (f64::from(received.near_limit_percent) / 100.0).min(2.0 * NEAR_LIMIT_SHARE);
-        self.near_limit_share = self.near_limit_share.midpoint(share);
+        self.near_limit_percent.merge_value(received.near_limit_percent, NEAR_LIMIT_PERCENT);
+        self.frequent_percent.merge_value(received.frequent_percent, FREQUENT_PERCENT);
+        self.hop_count.merge_value(received.hop_count, COSTLY_HOP_COUNT);
     }
 
     /// Moves the estimates toward the node's own documents, at the start of a batch.
@@ -66,26 +101,35 @@ impl Estimator {
             let move_median = |median: f64| median + MEDIAN_STEP.copysign(own_median - median);
             self.median = Some(self.median.map_or((own_median / unit).round() * unit, move_median));
         }
-        if !self.near_limit_flags.is_empty() {
-            let near_count = self.near_limit_flags.iter().filter(|&&is_near| is_near).count();
-            let own_share = near_count as f64 / self.near_limit_flags.len() as f64;
-            self.near_limit_share += OWN_SHARE_WEIGHT * (own_share - self.near_limit_share);
+        for mean in [&mut self.near_limit_percent, &mut self.frequent_percent, &mut self.hop_count] {
+            mean.update_value();
         }
     }
 
     pub fn get_estimates(&self) -> Estimates {
         Estimates {
             median: self.median.map(|median| Magnitude(median.round() as u16)),
-            near_limit_percent: (self.near_limit_share * 100.0).round() as u8,
+            near_limit_percent: self.near_limit_percent.value.round() as u8,
+            frequent_percent: self.frequent_percent.value.round() as u8,
+            hop_count: self.hop_count.value.round() as u8,
         }
     }
 
-    /// Returns the least amount that a walk takes during a hold, and the largest excess that stops. Both fall where limits
-    /// bind, because even small lifts then free credit that invoices need.
-    pub fn compute_thresholds(&self) -> (Amount, Amount) {
+    /// Returns the amount below which a lift is not worth its hops. It is lower where few invoices are on loops, because the
+    /// amounts that wait are then a larger share of what can be cleared.
+    pub fn compute_small_amount(&self) -> Amount {
         let median = self.get_estimates().median.map_or(0.0, |median| median.get_max_amount().0 as f64);
-        let reduction = (2.0 * self.near_limit_share / NEAR_LIMIT_SHARE - 1.0).clamp(0.0, 1.0);
-        let scale = |reduction: f64| Amount((median * SMALL_AMOUNT_SHARE * (1.0 - reduction)) as i64);
-        (scale(reduction), scale(reduction * MAX_STOP_REDUCTION))
+        let share = SMALL_AMOUNT_SHARES.end * (self.hop_count.value / COSTLY_HOP_COUNT).min(1.0);
+        Amount((median * share.max(SMALL_AMOUNT_SHARES.start)) as i64)
+    }
+
+    /// Returns whether limits bind, so that even small lifts free credit that invoices need.
+    pub fn do_limits_bind(&self) -> bool {
+        self.near_limit_percent.value >= NEAR_LIMIT_PERCENT
+    }
+
+    /// Returns whether invoices also follow each other so fast that a later lift or a restore would get many refused.
+    pub fn is_credit_urgent(&self) -> bool {
+        self.do_limits_bind() && self.frequent_percent.value >= FREQUENT_PERCENT
     }
 }

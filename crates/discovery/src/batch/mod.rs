@@ -2,6 +2,7 @@
 //!
 //! Planning costs about the same for one invoice as for thousands, so new debt is deferred, and a flood admits it at all
 //! nodes at once. The period of those batches grows while they follow each other, and shrinks while the network is idle.
+//! At the longest period most batches are heartbeats, which only tell that trade continues.
 //! Floods carry durations and no clock times, so the nodes' clocks need not agree. A wrong timing costs only hops or time.
 
 mod estimates;
@@ -29,6 +30,10 @@ pub struct BatchScheduler {
     /// The start of the last batch that the node knows of, and the least time from then to the next one.
     started_at: Option<Time>,
     period: Duration,
+    /// The start of the last batch that was no heartbeat.
+    admitted_at: Time,
+    /// Whether a document has changed one of the node's debts since the last batch.
+    has_new_document: bool,
     /// The start of the last full batch, or of the first batch that the node knows of.
     full_started_at: Option<Time>,
     /// The time of the node's last document, and until when small amounts do not wait because the network is idle.
@@ -36,7 +41,7 @@ pub struct BatchScheduler {
     idle_end: Time,
     /// The last time at which a link has come up, and with it debt that can wait.
     link_up_at: Time,
-    /// The ids of the last batches that the node has joined. A flood could otherwise circulate on a slow loop forever.
+    /// The ids of the last floods that the node has joined. A flood could otherwise circulate on a slow loop forever.
     joined_ids: VecDeque<u32>,
     /// The earliest time at which the node starts a batch, by when a burst is saved or a new neighbour has adopted its level.
     ready_at: Time,
@@ -47,12 +52,17 @@ pub struct BatchScheduler {
 impl BatchScheduler {
     /// Takes the `debts` of `link` after a document, before the planner does.
     pub fn handle_document(&mut self, context: &mut Context, link: LinkId, debts: Debts) {
-        if self.estimator.record_document(context.planner.get_debts(link), debts) {
-            self.document_at = context.now;
+        if self.estimator.record_document(context.now, link, context.planner.get_debts(link), debts) {
+            (self.document_at, self.has_new_document) = (context.now, true);
         }
         if !context.planner.has_deferred_debt() {
             self.ready_at = context.now + BATCH_DELAY;
         }
+    }
+
+    /// Takes a lift that has committed on one of the node's links.
+    pub fn handle_commit(&mut self) {
+        self.estimator.record_commit();
     }
 
     /// Takes a `link` that has come up, before the planner takes its debts.
@@ -67,8 +77,32 @@ impl BatchScheduler {
         }
     }
 
-    pub fn handle_link_down(&mut self, now: Time, link: LinkId) {
-        self.overlay.handle_link_change(now, link);
+    /// Takes a `link` that has gone down, before the planner does. In steady trade some firm is always absent.
+    pub fn handle_link_down(&mut self, context: &mut Context, link: LinkId) {
+        self.overlay.handle_link_change(context.now, link);
+        let Debts { payable, receivable, .. } = context.planner.get_debts(link);
+        if payable.max(receivable).0 > 0 && context.hold.end <= context.now {
+            let id = context.random.random();
+            self.announce_outage(context, None, id);
+        }
+    }
+
+    /// Floods the news of the outage `id`, unless the node has just flooded one.
+    pub fn announce_outage(&mut self, context: &mut Context, source: Option<LinkId>, id: u32) {
+        if context.now - context.outage_at >= OUTAGE_INTERVAL && self.join_flood(id) {
+            context.outage_at = context.now;
+            self.overlay.flood_message(context, source, &DiscoveryMessage::Outage(id));
+        }
+    }
+
+    /// Records the flood `id`, and returns whether it is new.
+    fn join_flood(&mut self, id: u32) -> bool {
+        let is_new = !self.joined_ids.contains(&id);
+        if is_new {
+            self.joined_ids.truncate(MAX_JOINED_ID_COUNT - 1);
+            self.joined_ids.push_front(id);
+        }
+        is_new
     }
 
     /// Ends the wait for further links.
@@ -83,22 +117,23 @@ impl BatchScheduler {
 
     /// Returns the state of the last batch, for a link that has come up.
     pub fn build_period(&self, now: Time) -> Option<Period> {
-        let [age_ms, full_age_ms] =
-            [self.started_at?, self.full_started_at?].map(|time| (now - time).as_millis().min(u32::MAX.into()) as u32);
+        let [age_ms, admission_age_ms, full_age_ms] = [self.started_at?, self.admitted_at, self.full_started_at?]
+            .map(|time| (now - time).as_millis().min(u32::MAX.into()) as u32);
         let (period_ms, estimates) = (self.period.as_millis() as u32, self.estimator.get_estimates());
-        Some(Period { age_ms, full_age_ms, period_ms, estimates })
+        Some(Period { age_ms, admission_age_ms, full_age_ms, period_ms, estimates })
     }
 
     /// Takes the `period` of a new neighbour. A node that has just started adopts it, so that it starts no batch early.
     pub fn handle_period(&mut self, context: &mut Context, link: LinkId, period: Period) {
-        let [started_at, full_started_at] =
-            [period.age_ms, period.full_age_ms].map(|age_ms| context.now - Duration::from_millis(age_ms.into()));
+        let [started_at, admitted_at, full_started_at] = [period.age_ms, period.admission_age_ms, period.full_age_ms]
+            .map(|age_ms| context.now - Duration::from_millis(age_ms.into()));
         let is_newer = self.started_at.is_none_or(|time| time + self.period < started_at.min(context.now));
         if is_newer && context.planner.is_starting(context.now) {
             self.estimator.merge_estimates(link, period.estimates);
-            (self.started_at, self.full_started_at) = (Some(started_at), Some(full_started_at));
+            (self.started_at, self.admitted_at, self.full_started_at) =
+                (Some(started_at), admitted_at, Some(full_started_at));
             self.period = clamp_period(context, Duration::from_millis(period.period_ms.into()));
-            self.start_hold(context, started_at);
+            self.start_hold(context, started_at, false);
         }
     }
 
@@ -109,7 +144,8 @@ impl BatchScheduler {
         let is_due = |time: Option<Time>| time.is_none_or(|time| time + self.period / 2 <= context.now);
         // Concurrent starters can disagree on the kind, so a node can join one batch twice.
         let is_new = match batch.kind {
-            BatchKind::Partial => is_due(self.started_at),
+            BatchKind::Heartbeat => is_due(self.started_at),
+            BatchKind::Partial => is_due(Some(self.admitted_at)),
             BatchKind::Full => is_due(self.full_started_at),
             BatchKind::Idle => self.idle_end <= context.now,
         };
@@ -154,50 +190,80 @@ impl BatchScheduler {
             context.delay_walks(Duration::MAX);
         }
         if self.get_start_time(context).is_some_and(|time| time <= now) {
-            let is_full = self.full_started_at.is_some_and(|time| time + FULL_BATCH_INTERVAL <= now);
-            let (id, kind) = (context.random.random(), if is_full { BatchKind::Full } else { BatchKind::Partial });
-            self.start_batch(context, None, Batch { id, kind, ..Batch::default() });
+            let id = context.random.random();
+            self.start_batch(context, None, Batch { id, kind: BatchKind::Heartbeat, ..Batch::default() });
+        }
+        if context.hold.end <= now && context.planner.has_postponed_changes() {
+            context.planner.start_batch(now);
+            context.delay_walks(Duration::MAX);
         }
     }
 
     pub fn poll_timeout(&self, context: &Context) -> Option<Time> {
-        [self.get_start_time(context), self.backlog_at, self.overlay.subscribe_at].into_iter().flatten().min()
+        let admit_at = context.planner.has_postponed_changes().then_some(context.hold.end);
+        [self.get_start_time(context), admit_at, self.backlog_at, self.overlay.subscribe_at].into_iter().flatten().min()
     }
 
-    /// Returns the end of the current period, if it is after `now`.
-    pub fn find_period_end(&self, now: Time) -> Option<Time> {
-        Some(self.started_at? + self.period).filter(|&time| now < time)
+    /// Returns when deferred debt enters the plan if trade continues, or `None` if that depends on a further document.
+    pub fn find_admission_time(&self, context: &Context, now: Time) -> Option<Time> {
+        let period_end = self.started_at.map(|time| time + self.period).filter(|&time| now < time);
+        let time = self.get_start_time(context).or(period_end)?;
+        Some(if self.get_due_kind(time) == BatchKind::Heartbeat { self.admitted_at + ADMISSION_INTERVAL } else { time })
     }
 
-    /// Returns when the node starts a batch, unless another node does so first.
-    pub fn get_start_time(&self, context: &Context) -> Option<Time> {
+    /// Returns when the node starts a batch, unless another node does so first. In steady trade, most documents defer nothing.
+    fn get_start_time(&self, context: &Context) -> Option<Time> {
         let period_end = self.started_at.map_or(self.ready_at, |time| self.ready_at.max(time + self.period));
         let time = [self.backlog_at, context.planner.joining_end].into_iter().flatten().fold(period_end, Time::max);
-        context.planner.has_deferred_debt().then_some(time)
+        let renews_hold =
+            self.has_new_document && self.period == MAX_PERIOD && time.max(context.now) < context.hold.end;
+        (renews_hold || context.planner.has_deferred_debt()).then_some(time)
     }
 
-    /// Admits the deferred debt, and floods `batch` with the node's own values on the overlay except for `source`.
-    fn start_batch(&mut self, context: &mut Context, source: Option<LinkId>, batch: Batch) {
+    /// Returns the kind of batch that is due at `time`.
+    fn get_due_kind(&self, time: Time) -> BatchKind {
+        let is_steady = self.period == MAX_PERIOD && self.idle_end <= time && !self.estimator.is_credit_urgent();
+        if is_steady && time + MAX_PERIOD / 2 < self.admitted_at + ADMISSION_INTERVAL {
+            BatchKind::Heartbeat
+        } else if self.full_started_at.is_some_and(|started_at| started_at + FULL_BATCH_INTERVAL <= time) {
+            BatchKind::Full
+        } else {
+            BatchKind::Partial
+        }
+    }
+
+    /// Admits the deferred debt if that is due, and floods `batch` with the node's own values on the overlay except for `source`.
+    fn start_batch(&mut self, context: &mut Context, mut source: Option<LinkId>, mut batch: Batch) {
         let now = context.now;
         let idle_time = self.started_at.map_or(Duration::MAX, |time| now - (time + self.period));
         let own_period = self.period.mul_f64(2.0 * (-idle_time.div_duration_f64(PERIOD_HALF_LIFE)).exp2());
         let period = own_period.max(Duration::from_millis(batch.period_ms.into()));
         (self.started_at, self.period) = (Some(now), clamp_period(context, period));
-        if batch.kind != BatchKind::Partial || self.period <= MAX_FULL_PERIOD || self.full_started_at.is_none() {
+        self.has_new_document = false;
+        self.join_flood(batch.id);
+        // False heartbeats must not defer debt for good, so any node can turn one into a new flood.
+        if batch.kind == BatchKind::Heartbeat && self.get_due_kind(now) != BatchKind::Heartbeat {
+            (source, batch.id, batch.kind) = (None, context.random.random(), self.get_due_kind(now));
+            self.join_flood(batch.id);
+        }
+        if batch.kind >= BatchKind::Full || self.period <= MAX_FULL_PERIOD || self.full_started_at.is_none() {
             self.full_started_at = Some(now);
         }
-        self.joined_ids.truncate(MAX_JOINED_ID_COUNT - 1);
-        self.joined_ids.push_front(batch.id);
         self.estimator.update_estimates();
         context.median_invoice = self.estimator.get_estimates().median.map(|median| median.get_max_amount());
+        if batch.kind == BatchKind::Heartbeat {
+            context.planner.postpone_deferred_debt();
+        } else {
+            self.admitted_at = now;
+            context.planner.start_batch(now);
+            context.delay_walks(self.period / 4);
+        }
         if self.idle_end <= now {
-            self.start_hold(context, now);
+            self.start_hold(context, now, batch.kind == BatchKind::Idle);
         }
         if batch.kind == BatchKind::Idle {
             self.idle_end = now + IDLE_BATCH_DURATION;
         }
-        context.planner.start_batch(now);
-        context.delay_walks(self.period / 4);
         let (period_ms, estimates) = (self.period.as_millis() as u32, self.estimator.get_estimates());
         let batch = Batch { period_ms, estimates, size_sketch: context.planner.size_sketch, ..batch };
         self.overlay.flood_message(context, source, &DiscoveryMessage::Batch(batch));
@@ -206,17 +272,21 @@ impl BatchScheduler {
         }
     }
 
-    /// Makes small amounts wait after the batch that has `started_at` this time, unless that is full.
-    fn start_hold(&self, context: &mut Context, started_at: Time) {
+    /// Makes small amounts wait after the batch that has `started_at` this time, unless its period is short or the network `is_idle`.
+    fn start_hold(&self, context: &mut Context, started_at: Time, is_idle: bool) {
         context.period_scale = self.period.div_duration_f64(MAX_PERIOD);
-        let is_full = self.full_started_at >= Some(started_at);
-        let hold = &mut context.hold;
-        (hold.min_amount, hold.max_stopped_excess) = self.estimator.compute_thresholds();
-        if !is_full {
-            hold.partial_end = started_at + HOLD_TIME.mul_f64(context.period_scale);
+        let (hold, has_hold) = (&mut context.hold, self.period > MAX_FULL_PERIOD && !is_idle);
+        // A heartbeat changes no threshold, because each change makes walks try the waiting plan again.
+        let is_renewal = self.admitted_at < started_at && started_at < hold.end;
+        let is_descending = if is_renewal { hold.descent_start < hold.end } else { self.estimator.do_limits_bind() };
+        hold.end = if has_hold { started_at + HOLD_TIME.mul_f64(context.period_scale) } else { started_at };
+        hold.descent_start = if is_descending { self.admitted_at } else { hold.end };
+        if !is_renewal {
+            hold.small_amount = self.estimator.compute_small_amount();
+            hold.half_life = Duration::from_millis(HOLD_HALF_LIFE.mul_f64(context.period_scale).as_millis() as u64);
+            hold.is_full = self.full_started_at >= Some(self.admitted_at);
+            hold.restore_cost = if self.estimator.is_credit_urgent() { URGENT_RESTORE_COST } else { 0 };
         }
-        hold.end = if is_full { started_at } else { hold.partial_end };
-        hold.half_life = Duration::from_millis(HOLD_HALF_LIFE.mul_f64(context.period_scale).as_millis() as u64);
     }
 }
 

@@ -1,4 +1,4 @@
-//! The constants of batches and of the wait for small amounts. `journal/correctable-lifts.md` has what each rule gains.
+//! The constants of batches and of the wait for small amounts. `journal/day-cost.md` has what each rule gains.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -13,26 +13,32 @@ pub const PERIOD_HALF_LIFE: Duration = Duration::from_secs(10);
 pub const BATCH_DELAY: Duration = Duration::from_millis(250);
 /// A node remembers this many batches, which covers a flood that takes 64 s around a loop at the shortest period.
 pub const MAX_JOINED_ID_COUNT: usize = 128;
-/// A batch is *full*, so that small amounts do not wait, up to this period. It is also the longest of a small network.
+/// Nothing waits after a batch up to this period. It is also the longest of a small network.
 pub const MAX_FULL_PERIOD: Duration = Duration::from_secs(2);
-/// The interval of full batches at longer periods.
-pub const FULL_BATCH_INTERVAL: Duration = Duration::from_secs(4000);
+/// At the longest period, debt enters the plan at the first interval, and the batches between are heartbeats. A batch is full
+/// after the second.
+pub const ADMISSION_INTERVAL: Duration = Duration::from_secs(240);
+pub const FULL_BATCH_INTERVAL: Duration = Duration::from_secs(3700);
 /// Small amounts wait this long after a batch, and their threshold then has this half-life. Both shrink with the period.
 pub const HOLD_TIME: Duration = Duration::from_secs(70);
-pub const HOLD_HALF_LIFE: Duration = Duration::from_secs(2);
+pub const HOLD_HALF_LIFE: Duration = Duration::from_secs(1);
 /// A node is *idle* from the start of this range after its last document, and sends an idle check with each batch within it.
 pub const IDLE_TIMES: Range<Duration> = Duration::from_secs(200)..Duration::from_secs(330);
-/// After a check has passed this many idle nodes, small amounts do not wait for this time.
-pub const IDLE_NODE_COUNT: u8 = 64;
+/// After a check has passed this many idle nodes, small amounts do not wait for this time. Four of five nodes are idle
+/// in ordinary trade, so half of that count would be reached daily among 500 firms.
+pub const IDLE_NODE_COUNT: u8 = 128;
 pub const IDLE_BATCH_DURATION: Duration = Duration::from_secs(400);
-/// An amount is *small* below this share of the median invoice.
-pub const SMALL_AMOUNT_SHARE: f64 = 0.5;
-/// The number of its last documents from which a node computes its median and its share of invoices near their limits.
+/// An amount is *small* below a share of the median invoice. That share grows with the lift hops per invoice, up to this count.
+pub const SMALL_AMOUNT_SHARES: Range<f64> = 0.125..0.375;
+pub const COSTLY_HOP_COUNT: f64 = 8.0;
+/// The number of its last documents from which a node computes its own values of the estimates.
 pub const SAMPLE_COUNT: usize = 15;
 /// The most by which those documents, or one neighbour, move the estimated median in a batch: a quarter of a doubling.
 pub const MEDIAN_STEP: f64 = 4.0;
-/// The weight of the node's own documents in each update of the estimated share.
-pub const OWN_SHARE_WEIGHT: f64 = 0.25;
-/// From half of this share to all of it, the walks' threshold falls to zero, and that for excess by the second number.
-pub const NEAR_LIMIT_SHARE: f64 = 0.1;
-pub const MAX_STOP_REDUCTION: f64 = 0.75;
+/// The weight of the node's own documents in each update of an estimated mean.
+pub const OWN_MEAN_WEIGHT: f64 = 0.25;
+/// Limits bind if the first percentage of the invoices is near them. Credit is *urgent* if the second is also frequent.
+pub const NEAR_LIMIT_PERCENT: f64 = 7.5;
+pub const FREQUENT_PERCENT: f64 = 10.0;
+/// While credit is urgent, a restore costs this many further levels, so a loop must cancel six edges for each one.
+pub const URGENT_RESTORE_COST: i64 = 100;

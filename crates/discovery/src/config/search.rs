@@ -9,6 +9,9 @@ pub const WALK_DELAY_HOPS: u32 = 48;
 /// On a link without corrections, they wait for the sum of these times after its plan has grown. That covers two short periods.
 pub const FINAL_LINK_DELAY: Duration = Duration::from_secs(4);
 pub const FINAL_LINK_DELAY_HOPS: u32 = 256;
+/// They also wait until this time after an outage anywhere. A node floods at most one outage in the second time.
+pub const OUTAGE_DELAY: Duration = Duration::from_secs(130);
+pub const OUTAGE_INTERVAL: Duration = Duration::from_secs(10);
 /// A node with a plan starts a walk within this time, unless another walk passes. Each of its walks doubles that time,
 /// up to the maximum, until its plan grows. The first time shrinks with the step and the period, down to the second.
 pub const WALK_INTERVAL_HOPS: u32 = 8000;

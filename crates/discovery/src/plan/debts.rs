@@ -22,6 +22,7 @@ impl Planner {
         if matches!(self.pruning, Pruning::Active | Pruning::Frozen) {
             (self.pruning, self.has_outdated_pruning) = (Pruning::Frozen, true);
         }
+        self.is_postponed &= !is_deferred && !self.has_outdated_pruning;
         self.update_edge(link, |edge| (edge.debts, edge.admitted) = (debts, is_deferred.then_some(admitted)));
         self.update_separation(link, false);
         match is_deferred {
@@ -34,13 +35,25 @@ impl Planner {
         self.deferred_links.contains(&link)
     }
 
-    /// Returns whether a change of the debts waits for a batch.
+    /// Returns whether a change of the debts needs a batch.
     pub fn has_deferred_debt(&self) -> bool {
-        !self.deferred_links.is_empty() || self.has_outdated_pruning
+        !self.is_postponed && (!self.deferred_links.is_empty() || self.has_outdated_pruning)
+    }
+
+    /// Leaves the deferred changes for a later batch, or for the end of the hold.
+    pub fn postpone_deferred_debt(&mut self) {
+        self.is_postponed = true;
+    }
+
+    /// Returns whether changes enter the plan at the end of the hold, unless a batch precedes that.
+    pub fn has_postponed_changes(&self) -> bool {
+        self.is_postponed || self.deferred_excess > 0
     }
 
     /// Makes all deferred changes part of the plan.
     pub fn admit_deferred_debt(&mut self) {
+        self.is_postponed = false;
+        self.excess += std::mem::take(&mut self.deferred_excess);
         if std::mem::take(&mut self.has_outdated_pruning) {
             self.withdraw_pruning();
         }
@@ -67,7 +80,7 @@ impl Planner {
     pub fn adjust_awaited(&mut self, link: LinkId, event: ReservationEvent, sign: i16) {
         let mut debts = Debts::default();
         *match (event.role, event.direction) {
-            (_, Direction::Cancel) if !event.is_correctable => return,
+            _ if !event.is_correctable => return,
             (Role::Upstream, Direction::Cancel) => &mut debts.restorable_receivable,
             (Role::Upstream, Direction::Restore) => &mut debts.payable,
             (Role::Downstream, Direction::Cancel) => &mut debts.restorable_payable,

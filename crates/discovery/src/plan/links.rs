@@ -42,7 +42,8 @@ impl Planner {
             (self.started_at, self.implied_levels) = (now, Vec::new());
         }
         self.up_count += 1;
-        self.edges[link.get_index()].insert(Edge::default()).levels.sent_level = self.level;
+        let edge = Edge { restore_cost: self.restore_cost, ..Edge::default() };
+        self.edges[link.get_index()].insert(edge).levels.sent_level = self.level;
         if self.is_starting(now) && (self.pruning == Pruning::Pending || self.joining_end.is_some()) {
             self.joining_end = Some(now + LINK_UP_DELAY);
         }
@@ -87,6 +88,11 @@ impl Planner {
         // The node's pruning can depend on `peer_pruned`, whose withdrawal it would no longer see.
         if self.get_edge(link).is_some_and(|edge| edge.peer_pruned > Amount::ZERO) {
             self.withdraw_pruning();
+        }
+        // In steady trade, firms leave all the time, and each would otherwise raise the whole network.
+        if self.max_stopped_excess > Amount::ZERO {
+            let excess = i128::from(self.get_outflow(link).0.max(0));
+            (self.excess, self.deferred_excess) = (self.excess - excess, self.deferred_excess + excess);
         }
         self.update_edge(link, |edge| *edge = Edge::default());
         self.edges[link.get_index()] = None;

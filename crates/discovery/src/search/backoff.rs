@@ -114,15 +114,6 @@ impl Search {
         }
     }
 
-    /// Keeps walks off `link` while the plan settles, because no later lift could correct one on it.
-    pub(super) fn delay_final_link(&mut self, context: &Context, link: LinkId) {
-        if !self.links.get_state(link).is_suspended {
-            let delay = FINAL_LINK_DELAY + context.congestion.get_idle_time(FINAL_LINK_DELAY_HOPS);
-            self.backoff.retries.insert((context.now + delay.min(MAX_WALK_INTERVAL), link));
-            self.links.update_state(&context.planner, link, |state| state.is_suspended = true);
-        }
-    }
-
     /// Forgets the failures of `link`, and returns them.
     pub(super) fn resume_link(&mut self, context: &Context, link: LinkId) -> Option<Failures> {
         let failures @ Failures { retry_at, .. } = self.backoff.failures.remove(&link)?;

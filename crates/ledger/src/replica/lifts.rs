@@ -20,13 +20,12 @@ impl Replica {
         let state = self.get_latest_state();
         let [own, peer] = [self.side, self.side.get_opposite()].map(|upstream| state.get_lift_capacity(upstream, time));
         let get_restorable = |amount| if self.has_stopped_restores { Amount::ZERO } else { amount };
-        let is_within_limit = |debtor| state.get_debt(debtor) <= state.get_limit(debtor);
         Debts {
             payable: peer.cancel,
             receivable: own.cancel,
             restorable_payable: get_restorable(own.restore),
             restorable_receivable: get_restorable(peer.restore),
-            is_correctable: state.allows_corrections() && state.is_open() && Side::ALL.into_iter().all(is_within_limit),
+            is_correctable: state.can_undo_lifts(time),
             available_credit: state.get_limit(self.side) - state.get_debt(self.side)
                 + state.get_reserved_amount(self.side),
         }

@@ -94,6 +94,22 @@ impl TrustlineState {
         !self.parties.0.iter().any(|party| party.forbids_corrections)
     }
 
+    /// Returns whether a lift in the opposite direction could undo each one that may be reserved at `now`.
+    ///
+    /// No lift raises a debt above its limit, and none renews a provisional amount that no clearable debt covers.
+    pub fn can_undo_lifts(&self, now: Time) -> bool {
+        let get_spare = |debtor: Side| {
+            self.items.sum_clearable(debtor.get_opposite(), now.get_date()) - self.get_provisional_amount(debtor)
+        };
+        let is_covered = |debtor: Side| {
+            self.get_provisional_amount(debtor) <= self.get_provisional_amount(debtor.get_opposite())
+                || (self.get_debt(debtor) >= Amount::ZERO
+                    && get_spare(debtor) >= get_spare(debtor.get_opposite()).max(Amount::ZERO))
+        };
+        let is_reversible = |debtor| self.get_debt(debtor) <= self.get_limit(debtor) && is_covered(debtor);
+        self.allows_corrections() && self.is_open() && Side::ALL.into_iter().all(is_reversible)
+    }
+
     /// Returns the debt of `debtor` that a new lift may cancel at the booking time of the last entry.
     pub fn get_liftable_amount(&self, debtor: Side) -> Amount {
         self.get_lift_capacity(debtor.get_opposite(), self.booked_at).cancel

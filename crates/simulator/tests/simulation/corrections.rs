@@ -18,9 +18,9 @@ use crate::workloads::build_options;
 
 const LOOPBACK: Duration = Duration::from_micros(200);
 const LINK_DELAY: Duration = Duration::from_millis(10);
-const RING_LENGTH: u32 = 8;
+pub const RING_LENGTH: u32 = 8;
 /// Closes a triangle that shares two edges with the ring.
-const SHORTCUT: Edge = (2, 0);
+pub const SHORTCUT: Edge = (2, 0);
 /// The numbers of firms that only owe firm 2. They select the rules for small, medium and large networks.
 const LEAF_COUNTS: [u32; 3] = [0, 140, 400];
 
@@ -30,7 +30,7 @@ const KILL: BuildFault = |firm| FaultKind::Crash(firm, CrashKind::Kill);
 const ISOLATE: BuildFault = |firm| FaultKind::Partition([firm].into());
 
 /// Returns the edges of the ring, and then [`SHORTCUT`].
-fn list_edges() -> Vec<Edge> {
+pub fn list_edges() -> Vec<Edge> {
     [list_ring_edges(0..RING_LENGTH), vec![SHORTCUT]].concat()
 }
 
@@ -391,7 +391,7 @@ fn half_of_the_firms_keep_restarting_and_do_not_stop_the_others() {
 }
 
 /// Makes `firm` switch corrections off on its trustline with `peer`.
-fn switch_corrections_off(simulation: &mut Simulation, firm: u32, peer: u32) {
+pub fn switch_corrections_off(simulation: &mut Simulation, firm: u32, peer: u32) {
     let body = DocumentBody::Amend(vec![Setting::Corrections(false)]);
     assert_eq!(simulation.post_document(firm, peer, Document { number: "final".into(), body }), SAVED);
 }

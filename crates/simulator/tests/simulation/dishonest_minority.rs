@@ -354,6 +354,7 @@ define_forgery_tests! {
     forged_batch_period: Trade, Batch(batch) => batch.period_ms = value as u32;
     forged_batch_size_sketch: Trade, Batch(batch) => batch.size_sketch = value as u128;
     only_full_batches: Trade, Batch(batch) => batch.kind = BatchKind::Full;
+    only_heartbeats: Trade, Batch(batch) => batch.kind = BatchKind::Heartbeat;
     only_idle_batches: Trade, Batch(batch) => batch.kind = BatchKind::Idle;
     only_partial_batches: Trade, Batch(batch) => batch.kind = BatchKind::Partial;
     forged_idle_check: Trade, IdleCheck { hop_count } => *hop_count = value as u8;

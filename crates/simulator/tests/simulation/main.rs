@@ -15,6 +15,7 @@ mod dishonest_lifts;
 mod dishonest_logs;
 mod dishonest_minority;
 mod dishonest_planning;
+mod final_links;
 mod fuzz;
 mod holds;
 mod invariants;

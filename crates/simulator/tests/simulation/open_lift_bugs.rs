@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use sinbrook_protocol::ledger::{Document, DocumentBody, Setting};
 use sinbrook_simulator::simulator::{CrashKind, Fault, FaultKind, Options, Simulation};
 
-use crate::debt_graph::{build_network, list_ring_edges, measure_score, post_invoices};
+use crate::debt_graph::measure_score;
 use crate::invariants::REST_TIMEOUT;
-use crate::support::{DAY, HOUR, LONG_OUTAGE, MINUTE, Ring, SAVED, SimulationExt, add_loop};
+use crate::support::{DAY, HOUR, LONG_OUTAGE, Ring, SimulationExt, add_loop};
 
 pub const HOP_COUNT: u16 = 7;
 /// The first firm outside the loop.
@@ -53,19 +52,4 @@ fn loop_of_2048_hops_is_cancelled() {
     simulation.switch_clearing(true);
     let percent = measure_score(&mut simulation);
     assert!(percent >= 90.0, "bug 807: {percent:.1}%");
-}
-
-#[test]
-#[should_panic(expected = "bug 5201")]
-fn short_loop_that_cannot_be_restored_waits_for_a_firm_of_a_longer_one() {
-    let edges = [list_ring_edges(0..8), vec![(2, 0)]].concat();
-    let mut simulation = build_network(0, Duration::from_millis(10), &edges);
-    let body = DocumentBody::Amend(vec![Setting::Corrections(false)]);
-    assert_eq!(simulation.post_document(2, 0, Document { number: "final".into(), body }), SAVED);
-    post_invoices(&mut simulation, &edges[1..]);
-    simulation.run_for(REST_TIMEOUT);
-    post_invoices(&mut simulation, &edges[..1]);
-    simulation.start_fault(FaultKind::Crash(5, CrashKind::Kill), MINUTE);
-    let percent = measure_score(&mut simulation);
-    assert!(percent >= 90.0, "bug 5201: {percent:.1}%");
 }

@@ -104,7 +104,7 @@ fn restarts_during_clearing_cost_no_score_and_a_bounded_number_of_messages() {
     }
     let percent = compute_percent(debt_before - simulation.assert_promises(&[]).total_debt, optimum);
     let message_count = (count_planner_messages(&simulation) - count_before) / trustline_count;
-    assert!(percent >= 99.0 && message_count < 130, "{percent}% with {message_count} messages per trustline");
+    assert!(percent >= 99.0 && message_count < 90, "{percent}% with {message_count} messages per trustline");
 }
 
 #[test]

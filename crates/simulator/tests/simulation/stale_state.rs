@@ -1,5 +1,6 @@
 //! The soft state of loop detection after restarts, idle nights and new trustlines must not hide a loop.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sinbrook_protocol::Amount;
@@ -199,11 +200,15 @@ fn lost_claim_on_unequal_links_excludes_only_the_link_of_its_loss() {
         });
         simulation.run_for(MINUTE);
         post_invoices(&mut simulation, &edges);
-        simulation.run_for(80 * SECOND);
-        let is_excluded = |&(debtor, creditor): &Edge| {
-            let link = simulation.get_link(creditor, debtor).unwrap();
-            simulation.get_node(creditor).unwrap().get_discovery().is_link_excluded(link)
-        };
-        assert_eq!(Vec::from_iter(edges.into_iter().filter(is_excluded)), [(ATTACKER, 3)], "seed {seed}");
+        // An exclusion lasts for a random time, so it can end before the last sample.
+        let mut excluded_edges = BTreeSet::new();
+        for _ in 0..80 {
+            simulation.run_for(SECOND);
+            excluded_edges.extend(edges.iter().copied().filter(|&(debtor, creditor)| {
+                let link = simulation.get_link(creditor, debtor).unwrap();
+                simulation.get_node(creditor).unwrap().get_discovery().is_link_excluded(link)
+            }));
+        }
+        assert_eq!(Vec::from_iter(excluded_edges), [(ATTACKER, 3)], "seed {seed}");
     }
 }

@@ -105,6 +105,23 @@ fn credits_and_disputes_apply_first_and_what_they_uncover_becomes_credit() {
 }
 
 #[test]
+fn lift_cannot_be_undone_while_no_clearable_debt_covers_the_provisional_amount() {
+    let (dispute, payment) = (build_hold(400, HoldReason::Dispute, &["A"]), |amount| build_payment(amount, &[], None));
+    for (issuer, body, expected) in
+        [(SELLER, payment(300), true), (SELLER, payment(301), false), (BUYER, dispute, false)]
+    {
+        let mut log = create_log();
+        log.issue_valid(issuer, body);
+        assert_eq!(log.replay.state.can_undo_lifts(log.now), expected);
+        // A restore can be undone if it becomes debt that a lift may cancel.
+        log.reserve_lift(BUYER, 1, Restore, 100).unwrap();
+        let before = log.replay.state.get_lift_capacity(SELLER, log.now).cancel;
+        log.settle_lift(1, true);
+        assert_eq!(log.replay.state.get_lift_capacity(SELLER, log.now).cancel == before + Amount(100), expected);
+    }
+}
+
+#[test]
 fn cancel_of_an_overpayment_takes_back_the_provisional_amount() {
     let mut log = create_log();
     log.issue_valid(SELLER, build_payment(500, &[], None));

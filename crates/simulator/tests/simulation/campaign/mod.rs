@@ -284,10 +284,15 @@ impl Scenario {
     /// The set-offs of a cut-off can free debt for new lifts.
     fn check_cut_off(&mut self) -> anyhow::Result<()> {
         let (start, earlier_summaries) = (self.simulation.get_time(), self.simulation.summarize_logs());
+        let get_booking_time = |end: &LogSummary| self.simulation.get_view(end.firm, end.peer).record.state.booked_at;
+        let booking_times = Vec::from_iter(earlier_summaries.iter().map(get_booking_time));
         run_until_time(&mut self.simulation, get_next_cut_off(start + 3 * HOUR) + HOUR)?;
-        for (earlier, summary) in earlier_summaries.iter().zip(self.simulation.summarize_logs()) {
+        let earlier_logs = earlier_summaries.iter().zip(booking_times);
+        for ((earlier, earlier_booked_at), summary) in earlier_logs.zip(self.simulation.summarize_logs()) {
             let LogSummary { firm, peer, provisional_amount, lift_edges, .. } = summary;
-            let is_in_future = self.simulation.get_view(firm, peer).record.state.booked_at > self.simulation.get_time();
+            let now = self.simulation.get_time();
+            let booked_at = self.simulation.get_view(firm, peer).record.state.booked_at;
+            let is_in_future = booked_at > now || get_next_cut_off(earlier_booked_at + HOUR) > now;
             ensure!(
                 provisional_amount.0 == 0 || is_in_future || lift_edges != earlier.lift_edges,
                 "cut-off: {provisional_amount} of the debt of firm {peer} to firm {firm} is still provisional"
@@ -449,19 +454,13 @@ fn trustline_continues_after_a_copy_of_its_sequencer_has_refused_a_proposal() {
 }
 
 #[test]
-#[should_panic(expected = "is still provisional")]
-fn no_amount_is_provisional_after_the_last_cut_off_of_seed_78000620() {
-    run_small_seed(78_000_620, Severity::Overdue);
-}
-
-#[test]
-fn network_of_seed_78002925_falls_silent() {
-    run_small_seed(78_002_925, Severity::BlockedKeys);
-}
-
-#[test]
-fn network_of_seed_50001588_clears_90_percent() {
-    run_small_seed(50_001_588, Severity::BlockedKeys);
+fn regression_seeds_of_lifts_that_cannot_be_undone_and_of_a_released_walk_break_no_promise() {
+    for seed in [50_001_588, 77_000_057, 77_000_168, 78_002_925, 78_003_645, 78_005_936] {
+        run_small_seed(seed, Severity::BlockedKeys);
+    }
+    for seed in [77_000_739, 78_000_620] {
+        run_small_seed(seed, Severity::Overdue);
+    }
 }
 
 #[test]
