@@ -9,6 +9,7 @@ import { chromium } from "playwright-core";
 import { TestNode, WAIT_TIMEOUT_MS } from "./node.js";
 
 /** @import { Locator, Page } from "playwright-core" */
+/** @import { TestHost } from "./node.js" */
 
 export const TODAY = new Date().toISOString().slice(0, 10);
 
@@ -39,6 +40,18 @@ export async function startFirm(...nodeArguments) {
   firms.push(firm);
   await firm.node.start();
   await page.goto(firm.node.link);
+  return firm;
+}
+
+/**
+ * Opens `link` in the browser of another person. `server` is removed after the test.
+ * @type {(server: TestNode | TestHost, link: string, viewport?: {width: number, height: number}) => Promise<Firm>}
+ */
+export async function openTab(server, link, viewport) {
+  const page = await browser.newPage({ locale: "en-GB", viewport, ignoreHTTPSErrors: true });
+  const firm = new Firm(/** @type {TestNode} */ (server), page);
+  firms.push(firm);
+  await page.goto(link);
   return firm;
 }
 
@@ -84,7 +97,8 @@ export class Firm {
       (message) => /Content.Security.Policy/.test(message.text()) && this.problems.push(message.text()),
     );
     page.on("request", (request) => {
-      if (new URL(request.url()).origin !== new URL(node.link).origin) this.problems.push(request.url());
+      if (new URL(request.url()).origin !== new URL(page.url()).origin && !request.isNavigationRequest())
+        this.problems.push(request.url());
     });
   }
 
@@ -96,14 +110,6 @@ export class Firm {
   async waitUntilLoaded() {
     await this.page.locator("h1").waitFor();
     await this.page.getByText("Loading…").first().waitFor({ state: "detached" });
-  }
-
-  /** @param {string} link Returns another person's tab of the same node. */
-  async openTab(link) {
-    const tab = new Firm(this.node, await browser.newPage({ locale: "en-GB" }));
-    firms.push(tab);
-    await tab.page.goto(link);
-    return tab;
   }
 
   /**

@@ -24,6 +24,7 @@ test("calls the key of an invitation the first key, which the inviter can compar
   await mill.openSection("Trustlines");
   await mill.clickButton("Replace key");
   await mill.submitDialog({}, "Replace");
+  await mill.clickButton("Done");
   await mill.getCard("Your key").getByText("Give this key").waitFor();
   await sendInvitation(mill, {});
   await bakery.pasteInvitation(

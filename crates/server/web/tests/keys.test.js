@@ -16,6 +16,8 @@ test("blocks a key, replaces it, and continues the trustline once the new one is
   await bakery.openSection("Trustlines");
   await bakery.clickButton("Replace key");
   await bakery.submitDialog({}, "Replace");
+  await bakery.waitForText("dialog code", /^(\w+ ){23}\w+$/);
+  await bakery.clickButton("Done");
   await bakery.getCard("Your key").getByText("Give this key").waitFor();
   const key = await bakery.getCard("Your key").locator("code").innerText();
 

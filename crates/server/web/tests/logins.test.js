@@ -2,11 +2,15 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { startFirm, startWithInvoice } from "./firm.js";
+import { openTab, startFirm, startWithInvoice } from "./firm.js";
+import { TestHost } from "./node.js";
 
+/** @import { Firm } from "./firm.js" */
+
+const PHONE = { width: 360, height: 740 };
 const PASSWORD = " rye and barley ";
 
-/** @type {(firm: import("./firm.js").Firm, values: Record<string, string>, buttonName: string) => Promise<void>} */
+/** @type {(firm: Firm, values: Record<string, string>, buttonName: string) => Promise<void>} */
 async function submitCard(firm, values, buttonName) {
   for (const [label, value] of Object.entries(values)) await firm.page.getByLabel(label, { exact: true }).fill(value);
   await firm.checkLayout(buttonName);
@@ -16,41 +20,65 @@ async function submitCard(firm, values, buttonName) {
 /** @param {string} password */
 const repeatPassword = (password) => ({ "New password": password, "Repeat the password": password });
 
-test("takes a new firm from its link to its first trustline on a phone", async () => {
-  const [mill, bakery] = await Promise.all([startFirm("Mill"), startFirm("New firm", { "--currency": "USD" })]);
-  const { invitation } = await mill.node.sendRequest("POST", "/v1/invitations", { granted_limit: "5000" });
-  const link = `${bakery.node.runCommand("login", "add", "owner", "--role", "owner")}&invitation=${invitation}`;
-  await bakery.page.setViewportSize({ width: 360, height: 740 });
-  await bakery.page.goto(link);
-  await submitCard(bakery, { "Login name": "Anna", ...repeatPassword(PASSWORD) }, "Continue");
-  await submitCard(bakery, { "Firm's name": "Bakery", Currency: "eur" }, "Continue");
-  await bakery.waitForText("h2", "Recovery phrase");
-  const words = await bakery.page.getByRole("listitem").allTextContents();
-  await submitCard(bakery, {}, "I have written them down");
-
-  const labels = await bakery.page.locator("label").allTextContents();
+/** Returns the recovery phrase. @type {(firm: Firm, details: Record<string, string>) => Promise<string>} */
+async function setUpFirm(firm, details) {
+  await submitCard(firm, { "Login name": "Anna", ...repeatPassword(PASSWORD) }, "Continue");
+  await submitCard(firm, details, "Continue");
+  await firm.waitForText("h2", "Recovery phrase");
+  const words = await firm.page.getByRole("listitem").allTextContents();
+  await submitCard(firm, {}, "I have written them down");
+  const labels = await firm.page.locator("label").allTextContents();
   const answers = Object.fromEntries(labels.map((label) => [label, words[Number(label.slice(5)) - 1].toUpperCase()]));
-  await submitCard(bakery, { ...answers, [labels[1]]: "wrong word" }, "Confirm");
-  await bakery.waitForText(".error", `${labels[1]} is wrong`);
-  await submitCard(bakery, answers, "Confirm");
-  await bakery.waitForText("dialog h2", "Invitation from Mill");
-  await submitCard(bakery, {}, "Accept");
-  await bakery.getRow("Firms", /Mill.*5,000\.00.*Online/).waitFor();
-  await bakery.checkLayout("first trustline");
-  await mill.openSection("Trustlines");
-  await mill.getRow("Firms", "Bakery").waitFor();
+  await submitCard(firm, { ...answers, [labels[1]]: "wrong word" }, "Confirm");
+  await firm.waitForText(".error", `${labels[1]} is wrong`);
+  await submitCard(firm, answers, "Confirm");
+  return words.join(" ");
+}
 
-  await bakery.page.goto(link.split("&invitation")[0]);
+test("takes a firm from a hosted firm's invitation link to its first trustline on a phone", async () => {
+  const host = new TestHost();
+  await host.start();
+  const mill = await openTab(host, host.runCommand("add", "Mill", "--currency", "EUR").setup_link, PHONE);
+  await setUpFirm(mill, { "Firm's name": "Old Mill" });
+  await mill.clickButton("Invite a firm");
+  await mill.submitDialog({ "They may owe you": "5000", "You may owe them": "0" }, "Create invitation");
+  const bakery = await openTab(host, await mill.page.getByRole("textbox", { name: "Invitation" }).inputValue(), PHONE);
+  await submitCard(bakery, { "Your firm's name": "Bakery" }, "Set up my firm");
+  await setUpFirm(bakery, { "Postal address": "1 High Street" });
+  await bakery.waitForText("dialog h2", "Invitation from Old Mill");
+  await submitCard(bakery, {}, "Accept");
+  await bakery.getRow("Firms", /Old Mill.*5,000\.00.*Online/).waitFor();
+  await bakery.checkLayout("first trustline");
+
+  // The same name and password at another firm give no access to this one.
+  const token = await mill.page.evaluate(() => sessionStorage.getItem("token"));
+  await bakery.page.goto(new URL(`#token=${token}`, bakery.page.url()).href);
+  await bakery.waitForText(".error", /session has ended|does not accept/);
+});
+
+test("sets an installed node up, and resets the owner's password with the recovery phrase", async () => {
+  const bakery = await startFirm("New firm", { "--currency": "USD" });
+  await bakery.page.setViewportSize(PHONE);
+  await bakery.page.goto(`${bakery.node.link}&first_start`);
+  await bakery.waitForText("h2", "Choose your password");
+  const link = bakery.page.url();
+  const phrase = await setUpFirm(bakery, { "Firm's name": "Bakery", Currency: "eur" });
+  await bakery.clickButton("Go to the overview");
+  await bakery.waitForText("header", /^Bakery.*EUR/);
+
+  await bakery.page.goto(link);
   await submitCard(bakery, repeatPassword("another password"), "Continue");
   await bakery.waitForText(".error", "The link is used");
   await bakery.clickButton("I have a password");
   await submitCard(bakery, { "Login name": "anna", Password: PASSWORD.trim() }, "Sign in");
   await bakery.waitForText(".error", "password is wrong");
   await bakery.selectTab("Forgot it");
-  const reset = { "Recovery phrase": words.join(" "), "Login name": "Anna", ...repeatPassword("another password") };
+  const reset = { "Recovery phrase": phrase, "Login name": "Anna", ...repeatPassword("another password") };
   await submitCard(bakery, reset, "Set password");
+  await bakery.waitForText("h2", "Your firm");
+  await bakery.page.goto(new URL("#/", link).href);
   await bakery.openSection("Account");
-  await bakery.getRow("Audit list", /Accept another firm's invitation.*Anna/).waitFor();
+  await bakery.getRow("Audit list", /Set the firm's details.*Anna.*Bakery/).waitFor();
   await bakery.checkLayout("account");
 });
 
@@ -62,7 +90,7 @@ test("lets a clerk issue documents under its name until the owner revokes it", a
   const link = await mill.page.getByLabel("Secret").inputValue();
   await mill.clickButton("Done");
 
-  const clerk = await mill.openTab(link);
+  const clerk = await openTab(mill.node, link);
   await submitCard(clerk, repeatPassword(PASSWORD), "Continue");
   await clerk.openSection("Account");
   await clerk.clickButton("Change password");

@@ -115,3 +115,32 @@ export class TestNode {
     return trustline_id;
   }
 }
+
+/** A host whose firms are at `ID.sinbrook.localhost`. The web checks have no other user of its ports. */
+export class TestHost {
+  /** @type {import("node:child_process").ChildProcess | undefined} */
+  #process;
+  directory = mkdtempSync(join(tmpdir(), "sinbrook-"));
+  #directoryArguments = ["--host-directory", join(this.directory, "host")];
+
+  /** @param {string[]} commandArguments */
+  runCommand(...commandArguments) {
+    const allArguments = ["host", ...commandArguments, "--json", ...this.#directoryArguments];
+    return JSON.parse(execFileSync(BINARY, allArguments, { encoding: "utf8" }));
+  }
+
+  async start() {
+    const addresses = { "--https-address": 23901, "--listen-address": 23902, "--first-api-address": 23903 };
+    this.runCommand("init", ...Object.entries(addresses).flatMap(([option, port]) => [option, `127.0.0.1:${port}`]));
+    const child = spawn(BINARY, ["host", "run", ...this.#directoryArguments], { stdio: ["ignore", "ignore", "pipe"] });
+    let log = "";
+    child.stderr.on("data", (chunk) => (log += chunk));
+    this.#process = child;
+    await waitUntil("the host runs", async () => log.includes("the host is running"));
+  }
+
+  async remove() {
+    if (this.#process?.kill()) await once(this.#process, "exit");
+    rmSync(this.directory, { recursive: true, force: true });
+  }
+}

@@ -76,7 +76,7 @@ test("fits a phone in every section, with the largest amounts and the longest ba
       assert.equal(await bakery.page.locator(".error").count(), 0, name);
       await bakery.checkLayout(`${name} ${width}`);
     };
-    for (const name of SECTIONS) await bakery.openSection(name).then(() => checkWidth(name));
+    for (const name of [...SECTIONS].reverse()) await bakery.openSection(name).then(() => checkWidth(name));
     await bakery.showTrustline(mill).then(() => checkWidth("Trustline"));
     await bakery.clickButton("M-1").then(() => checkWidth("History"));
     await bakery.clickButton("Done");

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { startPair, startWithInvoice, startWithSetOff } from "./firm.js";
+import { waitUntil } from "./node.js";
 
 test("shows only the invoice that a credit note names as credited, and both in its history", async () => {
   const { mill, bakery, id } = await startWithSetOff("1000");
@@ -71,4 +72,42 @@ test("marks an announcement only for a queued payment that confirms it", async (
   const rows = mill.getRow("Payments under way, disputes and holds", "T-");
   await rows.first().waitFor();
   assert.match((await rows.allTextContents()).join(), /T-2.*Confirm receipt,.*T-1.*Payment queued/);
+});
+
+test("keeps the set-offs around a dispute apart in a history, and names an announcement", async () => {
+  const { mill, bakery, id } = await startPair();
+  await mill.node.issueDocument(id, "invoice", "M-1", { amount: "2000" });
+  const setOffAmount = async (/** @type {string} */ amount) => {
+    await bakery.node.issueDocument(id, "invoice", `B-${amount}`, { amount });
+    await mill.node.issueDocument(id, "approval", `B-${amount}`);
+    await waitUntil("it is set off", async () => (await mill.node.getTrustline(id)).payable === "0.00");
+  };
+  await setOffAmount("700");
+  await bakery.node.issueDocument(id, "dispute", "D-1", { amount: "100" });
+  await setOffAmount("300");
+  await bakery.node.issueDocument(id, "announcement", "T-1", { amount: "50" });
+  await mill.openSection("Documents");
+  await mill.clickButton("M-1");
+  await mill.waitForText("dialog tbody", /SO-\S+700\.00.*Dispute D-1.*SO-\S+300\.00.*Announced payment T-1/);
+});
+
+test("lists no announced payment as needing attention, also beside an invoice that awaits approval", async () => {
+  const { mill, bakery, id } = await startPair({ daily_approval_limit: "100" });
+  await mill.node.issueDocument(id, "invoice", "M-1", { amount: "100" });
+  await mill.node.issueDocument(id, "invoice", "M-2", { amount: "200" });
+  await bakery.node.issueDocument(id, "announcement", "T-1", { invoices: ["M-1"] });
+  await bakery.page.reload();
+  await bakery.getRow("Needs attention", "M-2").waitFor();
+  assert.equal(await bakery.getRow("Needs attention", /./).count(), 1);
+});
+
+test("returns to the first page when the second one has lost its last row", async () => {
+  const { bakery, id } = await startWithInvoice();
+  for (let index = 0; index < 21; index++)
+    await bakery.node.issueDocument(id, "dispute", `D-${index}`, { amount: "1" });
+  await bakery.openSection("Holds");
+  await bakery.clickButton("Next");
+  await bakery.waitForText(".pager", "Page 2");
+  await bakery.clickButton("Release");
+  await waitUntil("page 1 is shown", async () => (await bakery.page.locator("tbody tr").count()) === 20);
 });

@@ -5,6 +5,7 @@ import { createOwnerFormButton } from "../components/form.js";
 import { sendWithQuestion } from "../components/question.js";
 import { showToast } from "../components/toast.js";
 import { formatFirm } from "../format.js";
+import { showPhrase } from "../views/recovery.js";
 
 /** @import { NewKey, OwnKeys, Trustline } from "#api" */
 
@@ -46,13 +47,14 @@ export function createApproveKeyButton(trustline) {
 export function createReplaceKeyButton({ signing_key }) {
   const content = {
     title: "Replace your key?",
-    note: "For a key or backup that may be stolen. Every trustline stops until the other firm has approved your new key. Your API tokens change too, and unused invitations are revoked. You cannot undo it. Write down your new recovery phrase and make a new backup afterwards.",
+    note: "For a key or backup that may be stolen. Every trustline stops until the other firm has approved your new key. Your API tokens change too, every login needs a reset, and unused invitations are revoked. You cannot undo it. Make a new backup afterwards.",
     submitLabel: "Replace",
   };
   return createOwnerFormButton("Replace key", content, async () => {
     recordKeyReplacement();
     /** @type {NewKey} */
-    const { api_token } = await sendJson("POST", "/v1/key/replace", { replaced_key: signing_key });
+    const { api_token, recovery_phrase } = await sendJson("POST", "/v1/key/replace", { replaced_key: signing_key });
     setToken(api_token);
+    showPhrase(recovery_phrase);
   });
 }

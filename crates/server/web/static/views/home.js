@@ -3,13 +3,13 @@
 import { describeClearing } from "../actions/clearing.js";
 import { createDocumentButton } from "../actions/documents.js";
 import { createAcceptButton, createInviteButton } from "../actions/invitations.js";
-import { getJson, MAX_PAGE_SIZE } from "../api.js";
+import { getJson, isOwner, MAX_PAGE_SIZE } from "../api.js";
 import { createClearedChart } from "../components/cleared-chart.js";
 import { createWriteButton } from "../components/form.js";
 import { createAmountColumn, createButtonColumn, createList, listFirmColumns } from "../components/list.js";
 import { createLiveRegion } from "../components/live-region.js";
 import { createTrustlineDiagram } from "../components/trustline-diagram.js";
-import { createBox, createCard, createFigure, createNote, createPageHeading } from "../dom.js";
+import { createBox, createButton, createCard, createFigure, createNote, createPageHeading } from "../dom.js";
 import { formatAmount, formatAwaitedAmount, formatCount, formatProvisionalAmount } from "../format.js";
 import { createAttentionList } from "./attention.js";
 import { listHoldButtons, loadHolds } from "./holds.js";
@@ -43,7 +43,16 @@ async function loadCleared() {
 function createFirstStepCard() {
   const note =
     "Open a trustline with a customer or a supplier: one of you makes an invitation, and the other accepts it.";
-  return createCard("First step", createNote(note), createBox("buttons", createInviteButton(), createAcceptButton()));
+  return createCard(
+    "First step",
+    createNote(note),
+    createBox(
+      "buttons",
+      createInviteButton(),
+      createAcceptButton(),
+      isOwner() && createButton("Set up your firm", () => location.assign("#/setup")),
+    ),
+  );
 }
 
 /** @param {import("#api").SetOffShare} share Returns a further clause, if set-offs have fallen on paid invoices. */

@@ -15,10 +15,10 @@ const STATE_NOTES = {
 };
 
 /** @param {string} phrase */
-function showPhrase(phrase) {
+export function showPhrase(phrase) {
   openInfoDialog("Your recovery phrase", [
     createNote(
-      "Write it on paper, and keep it away from this computer. A new computer needs it to recover from a partner or a backup, and whoever has it can act as your firm.",
+      "Write it on paper, and keep it away from this computer. A new computer needs it to recover from a partner or a backup, and it resets your password. Whoever has it can act as your firm.",
     ),
     createElement("p", {}, createElement("code", {}, phrase)),
   ]);

@@ -1,7 +1,7 @@
 // The steps of a new firm's owner: the firm's details, the recovery phrase and the first trustline.
 
 import { createAcceptButton, createInviteButton, openPendingInvitation } from "../actions/invitations.js";
-import { getJson, sendJson, waitUntil } from "../api.js";
+import { getJson, MAX_PAGE_SIZE, sendJson, waitUntil } from "../api.js";
 import { createForm } from "../components/form.js";
 import { createBox, createButton, createElement, createErrorMessage, createNarrowCard, createNote } from "../dom.js";
 import { setCurrency } from "../format.js";
@@ -82,6 +82,19 @@ function showTrustlineStep(showCard) {
   openPendingInvitation();
 }
 
+/** Returns the link of a new owner login, unless an owner has a password. */
+async function addFirstOwner() {
+  /** @type {import("../api.js").Page<import("#api").LoginItem>} */
+  const { items } = await getJson("/v1/logins", { limit: MAX_PAGE_SIZE });
+  const owners = items.filter(({ role, kind }) => role === "owner" && kind === "person");
+  if (owners.some(({ state }) => state === "active")) return null;
+  /** @type {import("#api").IssuedLogin} */
+  const { link_fragment } = await (owners.some(({ name }) => name === "owner")
+    ? sendJson("POST", "/v1/logins/owner/reset", {})
+    : sendJson("POST", "/v1/logins", { name: "owner", role: "owner" }));
+  return link_fragment;
+}
+
 export function createSetupView() {
   const box = createBox("steps");
   /** @type {ShowCard} */
@@ -89,6 +102,8 @@ export function createSetupView() {
     box.replaceChildren(card);
     scrollTo(0, 0);
   };
-  showProfileStep(showCard).catch((error) => showCard(createErrorMessage(error)));
+  addFirstOwner()
+    .then((link) => (link ? location.replace(link) : showProfileStep(showCard)))
+    .catch((error) => showCard(createErrorMessage(error)));
   return [box];
 }
