@@ -41,6 +41,7 @@ from sinbrook_client.api.trustlines import finalize_set_offs, get_trustline, lis
 
 import administration
 import keys
+import logins
 import open_amounts
 from support import TODAY, UNCALLED_OPERATIONS, Trustline, build_file, expect_success, run_node
 
@@ -199,5 +200,7 @@ def test_runs_a_month_through_every_route(cycle: list[Trustline], newcomer: Auth
     administration.invite_from_file(flour.supplier)
     administration.withdraw_and_dismiss(flour.supplier, newcomer)
     administration.monitor_node(flour.supplier)
+    logins.manage_logins(flour)
     keys.replace_customer_key(flour)
-    assert UNCALLED_OPERATIONS == set()
+    # It needs a host, which the checks of the web page start.
+    assert UNCALLED_OPERATIONS == {"create_firm"}

@@ -29,9 +29,15 @@ pub struct AuditRecord {
     /// Its numbers, amounts, limits and switches. Files, batches and secrets are left out.
     #[schema(value_type = Object)]
     pub values: Map<String, Value>,
-    /// The HTTP status, if the request failed. A request that a crash has interrupted has none either.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub error_status: Option<u16>,
+    /// The request was answered with an error. One that a crash has interrupted is not marked.
+    pub failed: bool,
+}
+
+impl AuditRecord {
+    pub(crate) fn new<const COUNT: usize>(author: String, route: &str, values: [(&str, &str); COUNT]) -> Self {
+        let values = values.into_iter().map(|(name, value)| (name.into(), value.into())).collect();
+        Self { author, route: route.into(), values, failed: false }
+    }
 }
 
 /// Who has issued one of this firm's saved or queued documents.
@@ -48,12 +54,12 @@ pub struct DocumentAuthor {
 }
 
 impl Service {
-    /// Runs `change`, whose effects are never durable before `audit_record`. `get_error_status` tells whether it failed.
+    /// Runs `change`, whose effects are never durable before `audit_record`.
     pub async fn run_audited<T>(
         &self,
-        mut audit_record: AuditRecord,
+        audit_record: AuditRecord,
         change: impl Future<Output = T>,
-        get_error_status: impl FnOnce(&T) -> Option<u16>,
+        is_failure: impl FnOnce(&T) -> bool,
     ) -> T {
         let stamp = read_wall_clock();
         let key = format!("{AUDIT_PREFIX}{:016x}{}", !stamp.0, hex::encode(generate_random_bytes::<2>()));
@@ -63,8 +69,9 @@ impl Service {
         };
         write_record(&audit_record);
         let result = change.await;
-        audit_record.error_status = get_error_status(&result);
-        audit_record.error_status.inspect(|_| write_record(&audit_record));
+        if is_failure(&result) {
+            write_record(&AuditRecord { failed: true, ..audit_record });
+        }
         result
     }
 

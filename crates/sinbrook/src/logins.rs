@@ -103,7 +103,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             list.print_list(&path, &json!({"number": number}), &["requested_at", "author", "kind", "number"])
         }
         Command::Audit { list, .. } => {
-            let columns = ["requested_at", "author", "summary", "peer/peer_name", "error_status", "values"];
+            let columns = ["requested_at", "author", "summary", "peer/peer_name", "failed", "values"];
             list.print_list("/v1/audit", &(), &columns)
         }
     }

@@ -32,8 +32,8 @@ const RECORDED_NAMES: &str = "accepted_limit account_code address amount correct
 /// The ends of the paths whose body is a file or a batch, and is not recorded.
 const BULK_PATH_ENDS: [&str; 4] = ["/bank-statements", "/batch", "/import", "/imports"];
 const MAX_VALUE_BYTES: usize = 256;
-/// The routes that change nothing in spite of their method.
-const UNCHANGING_PATHS: [&str; 2] = ["/v1/invitations/preview", "/v1/session"];
+/// These routes change nothing, or record only what succeeds, so that read-only access cannot fill the disk.
+const UNRECORDED_PATHS: [&str; 3] = ["/v1/invitations/preview", "/v1/password", "/v1/session"];
 /// A `GET` of it is a numbered export, unless the role is read-only.
 const EXPORT_PATH: &str = "/v1/notices/export";
 
@@ -68,7 +68,7 @@ pub(super) async fn record_change(
     let (method, path) = (request.method().clone(), path.as_str());
     let is_export = method == Method::GET && path == EXPORT_PATH && caller.role > Role::ReadOnly;
     let is_dry_run = values.get("dry_run").is_some_and(|value| value == "true");
-    if !is_export && (method.is_safe() || is_dry_run || UNCHANGING_PATHS.contains(&path)) {
+    if !is_export && (method.is_safe() || is_dry_run || UNRECORDED_PATHS.contains(&path)) {
         return Ok(next.run(request).await);
     }
     if !BULK_PATH_ENDS.iter().any(|end| path.ends_with(end)) {
@@ -89,9 +89,9 @@ pub(super) async fn record_change(
             && value.to_string().len() <= MAX_VALUE_BYTES
     });
     let record =
-        AuditRecord { author: caller.name.to_string(), route: format!("{method} {path}"), values, error_status: None };
-    let get_error_status = |response: &Response| (!response.status().is_success()).then(|| response.status().as_u16());
-    Ok(service.run_audited(record, AUTHOR.scope(Some(caller.name), next.run(request)), get_error_status).await)
+        AuditRecord { author: caller.name.to_string(), route: format!("{method} {path}"), values, failed: false };
+    let is_failure = |response: &Response| !response.status().is_success();
+    Ok(service.run_audited(record, AUTHOR.scope(Some(caller.name), next.run(request)), is_failure).await)
 }
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {

@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sinbrook_service::ServiceError;
 
-use super::{ApiError, MAX_BODY_BYTES};
+use super::{ApiError, MAX_BODY_BYTES, MAX_PUBLIC_BODY_BYTES};
 
 /// A JSON request or response body. A request's `Content-Type` is ignored.
 pub struct Json<T>(pub T);
@@ -37,7 +37,7 @@ impl<S: Send + Sync> FromRequest<S> for RawBody {
     async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
         Bytes::from_request(request, state).await.map(Self).map_err(|rejection| match rejection.status() {
             status @ StatusCode::PAYLOAD_TOO_LARGE => {
-                ApiError::new(status, "too_large", format!("the body exceeds the limit of {MAX_BODY_BYTES} bytes"))
+                ApiError::new(status, "too_large", format!("the body exceeds the limit of {MAX_BODY_BYTES} bytes, or of {MAX_PUBLIC_BODY_BYTES} without a token"))
             }
             _ => ApiError::bad_request(rejection.body_text()),
         })

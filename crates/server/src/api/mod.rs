@@ -42,6 +42,7 @@ pub use server::configure_api_stream;
 pub(crate) use server::serve_api;
 
 const MAX_BODY_BYTES: usize = 2 << 20;
+const MAX_PUBLIC_BODY_BYTES: usize = 8 << 10;
 
 type BuildRouter = fn() -> OpenApiRouter<AppState>;
 
@@ -117,7 +118,7 @@ fn build_application(state: AppState, running: completion::RunningRequests) -> R
         .route_layer(axum::middleware::from_fn_with_state(running, completion::complete_request))
         .route_layer(axum::middleware::from_fn(parameters::check_parameters))
         .route_layer(token_layer)
-        .merge(merge_routes(PUBLIC_MODULES))
+        .merge(merge_routes(PUBLIC_MODULES).layer(DefaultBodyLimit::max(MAX_PUBLIC_BODY_BYTES)))
         .fallback(async |uri: Uri| ApiError::not_found(format!("there is no route {}", uri.path())))
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {
             let message = format!("{} does not support {method}", uri.path());

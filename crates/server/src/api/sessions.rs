@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use axum::extract::{ConnectInfo, DefaultBodyLimit, State};
+use axum::extract::{ConnectInfo, State};
 use axum::http::StatusCode;
 use sinbrook_client::api::ErrorBody;
 use sinbrook_service::logins::{PasswordChange, Session, SetupRequest, SignInRequest};
@@ -12,16 +12,12 @@ use utoipa_axum::routes;
 use super::auth::Access;
 use super::{AppState, Json, JsonResult, ServiceState};
 
-/// The largest body of a request without a token.
-pub(super) const PUBLIC_BODY_LIMIT: DefaultBodyLimit = DefaultBodyLimit::max(8 << 10);
-
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
     OpenApiRouter::new().routes(routes!(sign_out)).routes(routes!(change_password))
 }
 
 pub(super) fn build_public_router() -> OpenApiRouter<AppState> {
-    let router = OpenApiRouter::new().routes(routes!(sign_in)).routes(routes!(set_up_password));
-    router.layer(PUBLIC_BODY_LIMIT)
+    OpenApiRouter::new().routes(routes!(sign_in)).routes(routes!(set_up_password))
 }
 
 /// Sign in

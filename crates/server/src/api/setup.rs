@@ -8,7 +8,6 @@ use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::sessions::PUBLIC_BODY_LIMIT;
 use super::{ApiError, AppState, Json, JsonResult, ServiceState};
 
 #[derive(Deserialize, ToSchema)]
@@ -31,7 +30,7 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 }
 
 pub(super) fn build_public_router() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new().routes(routes!(create_firm)).layer(PUBLIC_BODY_LIMIT)
+    OpenApiRouter::new().routes(routes!(create_firm))
 }
 
 /// Create an invited firm on this firm's host

@@ -19,6 +19,7 @@ use super::attempts::{Attempts, Counter};
 use super::management::{insert_login, is_open_link};
 use super::sessions::SESSION_LIFETIME;
 use super::{Caller, SESSIONS, generate_token, get_login_key, hash_token, iter_logins, lock_mutex};
+use crate::audit::AuditRecord;
 use crate::{ErrorCode, Service, ServiceError};
 
 /// A hash takes about 0.1 s and 4 KiB. `journal/logins.md` compares it with Argon2.
@@ -174,12 +175,17 @@ impl Service {
             }
             _ => return Err(ServiceError::invalid("give either setup_token or recovery_phrase")),
         };
+        let mut author = name.clone();
         if let Some(link) = &link {
-            let issued_at = find_link(&self.local_settings.get(), self.identity.get_signing_key(), link)?.1.issued_at;
-            self.check_restore(issued_at).await?;
+            let settings = self.local_settings.get();
+            let (login, credential) = find_link(&settings, self.identity.get_signing_key(), link)?;
+            self.check_restore(credential.issued_at).await?;
+            author.clone_from(&login.name);
         }
+        let values = [("name", name.as_str()), ("proof", if link.is_some() { "link" } else { "recovery phrase" })];
+        let record = AuditRecord::new(author, "POST /v1/setup", values);
         let verifier = self.authenticator.passwords.hash_password(&password).await?;
-        self.update_logins(None, move |settings, signing_key| {
+        let update = self.update_logins(None, move |settings, signing_key| {
             let (old_name, role) = match &link {
                 Some(link) => find_link(settings, signing_key, link).map(|(login, _)| (&login.name, login.role))?,
                 None => (&name, Role::Owner),
@@ -193,8 +199,8 @@ impl Service {
             drop((settings.logins.remove(&old_key), settings.credentials.remove(&old_key)));
             let key = insert_login(settings, Login { name, role, kind: LoginKind::Person })?;
             Ok(replace_password(settings, key, verifier, signing_key))
-        })
-        .await
+        });
+        self.run_audited(record, update, Result::is_err).await
     }
 
     /// Replaces the password of `caller`, and all of its sessions by a new one.
@@ -208,7 +214,8 @@ impl Service {
         }
         let verifier = passwords.hash_password(&change.password).await?;
         let apply_change = |settings: &mut _, signing_key| Ok(replace_password(settings, key, verifier, signing_key));
-        self.update_logins(Some(caller), apply_change).await
+        let record = AuditRecord::new(caller.name.to_string(), "PUT /v1/password", []);
+        self.run_audited(record, self.update_logins(Some(caller), apply_change), Result::is_err).await
     }
 }
 

@@ -140,6 +140,7 @@ fn failed_attempts_of_others_leave_the_owner_its_browser_and_its_phrase() {
     };
     assert_eq!(get_error(sign_in_from(json!("forged"))), (429, "too_many_attempts".into()));
     sign_in_from(device_key).unwrap();
+    assert_eq!(get_error(sign_in(&node, "anna", &"x".repeat(9000))).0, 413);
     let use_phrase = |phrase| {
         post_without_token(&node, "/v1/setup", json!({"recovery_phrase": phrase, "name": "anna", "password": PASSWORD}))
     };
@@ -244,7 +245,7 @@ fn author_is_as_durable_as_its_document_and_stays_with_its_firm() {
     let page = node.run_json(&["audit", "--limit", "2"]);
     let refusal = node.run_json(&["audit", "--cursor", page["next_cursor"].as_str().unwrap()])["items"][0].take();
     assert_eq!(list_authors(page), ["first author", "second author"]);
-    assert_eq!((&refusal["values"]["number"], &refusal["error_status"]), (&json!("refused"), &json!(422)));
+    assert_eq!((&refusal["values"]["number"], &refusal["failed"]), (&json!("refused"), &json!(true)));
     for entry in fs::read_dir(&peer.data_directory).unwrap() {
         assert!(
             !String::from_utf8_lossy(&fs::read(entry.unwrap().path()).unwrap_or_default()).contains("first author")

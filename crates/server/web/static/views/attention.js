@@ -75,9 +75,10 @@ function listRows([{ items: invoices }, { items: payments }, { items }]) {
   const increases = invoices.flatMap((invoice) =>
     findIncrease(invoice) ? { ...invoice, ...findIncrease(invoice) } : [],
   );
+  const unapproved = invoices.filter((invoice) => !findIncrease(invoice));
   /** @type {Record<string, {trustline_id: string, amount: string}[][]>} */
   const ownRows = {
-    held: [invoices.filter((invoice) => !findIncrease(invoice)), payments],
+    held: [unapproved, payments, [...unapproved, ...payments]],
     increase_awaits_approval: [increases],
   };
   const hasOwnRows = (/** @type {AttentionItem} */ { kind, trustline_id, amount }) =>

@@ -90,7 +90,7 @@ function describeValues({ values }) {
 const AUDIT_COLUMNS = [
   {
     title: "Change",
-    render: ({ summary, error_status }) => createBox("badges", summary, Boolean(error_status) && createBadge("failed")),
+    render: ({ summary, failed }) => createBox("badges", summary, failed && createBadge("failed")),
   },
   { title: "Time", render: ({ requested_at }) => formatTime(requested_at) },
   { title: "Author", render: ({ author }) => author },
