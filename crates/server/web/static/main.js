@@ -138,8 +138,7 @@ function handleNavigation() {
   const [linkToken, invitation, ownInvitation] = ["token", "invitation", "join"].map((name) => link.get(name));
   if (invitation) setPendingInvitation(invitation);
   if (linkToken !== null || link.has("setup") || ownInvitation) setToken(linkToken || null);
-  if (linkToken !== null || (invitation && !link.has("setup")))
-    history.replaceState(null, "", link.has("first_start") ? "#/setup" : "#/");
+  if (linkToken !== null || (invitation && !link.has("setup"))) history.replaceState(null, "", "#/");
   closeDialogs();
   shownHash = null;
   main.replaceChildren();

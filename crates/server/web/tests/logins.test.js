@@ -56,10 +56,10 @@ test("takes a firm from a hosted firm's invitation link to its first trustline o
   await bakery.waitForText(".error", /session has ended|does not accept/);
 });
 
-test("sets an installed node up, and resets the owner's password with the recovery phrase", async () => {
+test("sets a single node up, and resets the owner's password with the recovery phrase", async () => {
   const bakery = await startFirm("New firm", { "--currency": "USD" });
   await bakery.page.setViewportSize(PHONE);
-  await bakery.page.goto(`${bakery.node.link}&first_start`);
+  await bakery.clickButton("Set up your firm");
   await bakery.waitForText("h2", "Choose your password");
   const link = bakery.page.url();
   const phrase = await setUpFirm(bakery, { "Firm's name": "Bakery", Currency: "eur" });
