@@ -120,7 +120,7 @@ export class Firm {
     const directory = process.env.SCREENSHOT_DIRECTORY;
     if (directory) await this.page.screenshot({ path: join(directory, `${Date.now()} ${name}.png`), fullPage: true });
     const cutTexts = await this.page.evaluate(() => {
-      const boxes = document.querySelectorAll("html, dialog, .list, .card, .figure, td, .badge");
+      const boxes = document.querySelectorAll("html, dialog, .list, .card, .figure, td, .badge, .peers .muted");
       const wideBoxes = [...boxes].filter((box) => box.scrollWidth > box.clientWidth + 3);
       const splitWords = [];
       for (const element of document.querySelectorAll(".badge, .value, td, dd")) {

@@ -69,7 +69,7 @@ test("fits a phone in every section, with the largest amounts and the longest ba
   await mill.node.stop();
   await bakery.node.issueDocument(id, "invoice", "B-1", { amount: "777777777777.77" });
   await bakery.node.issueDocument(id, "announcement", "P-1", { amount: "333333333333.33" });
-  for (const width of [320, 390]) {
+  for (const width of [320, 360, 390]) {
     await bakery.page.setViewportSize({ width, height: 740 });
     const checkWidth = async (/** @type {string} */ name) => {
       await bakery.waitUntilLoaded();

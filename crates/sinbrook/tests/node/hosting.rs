@@ -272,7 +272,11 @@ fn move_replaces_the_secrets_and_needs_no_wait_for_exports() {
     assert_eq!(old_host.send_request("mill.", "GET /health", "", "").0, 404);
 
     let export_path = old_host.root.path().join("mill.export");
-    let new_key = new_host.run_json(&["import", export_path.to_str().unwrap()])["signing_key"].clone();
+    let imported = new_host.run_json(&["import", export_path.to_str().unwrap()]);
+    let (new_key, setup_token) =
+        (&imported["signing_key"], imported["setup_link"].as_str().unwrap().split(['=', '&']).nth(1));
+    let setup = json!({"setup_token": setup_token, "name": "Anna", "password": "rye and barley"}).to_string();
+    assert_eq!(new_host.send_request("mill.", "POST /v1/setup", "", &setup).0, 200);
     assert!(new_host.run_failing(&["import", export_path.to_str().unwrap(), "--id", "copy"]).contains("as mill"));
     assert_eq!(new_host.send_request("mill.", "GET /v1/status", &mill.config.api_token, "").0, 401);
     let moved_mill = new_host.open_firm("mill");
