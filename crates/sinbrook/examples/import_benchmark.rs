@@ -1,4 +1,5 @@
-//! Measures the import of a complete export with 100,000 open items of 3,000 customers, each a real node.
+//! Measures the import of a complete export with 100,000 open items of 3,000 customers, each a real node, and then that
+//! of a bank statement with 99,000 payments of them.
 //!
 //! ```sh
 //! cargo build --release --bins --example import_benchmark
@@ -26,6 +27,7 @@ use sinbrook_protocol::{Amount, Signer};
 use sinbrook_store::config::load_identity;
 
 const ITEM_COUNT: usize = 100_000;
+const BANK_ROW_COUNT: usize = 99_000;
 /// The customers that start at the same time.
 const GROUP_SIZE: usize = 50;
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
@@ -117,6 +119,23 @@ impl Node {
     }
 }
 
+/// Returns the customer of the invoice `index`. A tenth of the invoices belong to ten large customers.
+fn get_customer(index: usize, customer_count: usize) -> usize {
+    index * 7919 / 10 % (if index.is_multiple_of(10) { 10 } else { customer_count }) % customer_count
+}
+
+/// Writes today's bank statement, which pays a part of most invoices of the second export. Returns its sum.
+fn write_bank_statement(path: &Path, customer_count: usize) -> Result<Amount> {
+    let today = to_civil_date(read_wall_clock().get_date());
+    let (mut text, mut sum) = (String::from("Date,Name,Amount,Text\n"), Amount::ZERO);
+    for index in (ITEM_COUNT / 10..).take(BANK_ROW_COUNT) {
+        let amount = Amount((index * 7717 % 500_000 / 2 + 1) as i64);
+        writeln!(text, "{today},customer{},{amount},Invoice INV-{index:07}", get_customer(index, customer_count))?;
+        sum += amount;
+    }
+    Ok(fs::write(path, text).map(|()| sum)?)
+}
+
 /// Writes the export of `week`, and returns its sum. Each week a tenth of the items are paid and as many are new, and
 /// another tenth are paid in part.
 fn write_export(path: &Path, customer_count: usize, week: usize) -> Result<Amount> {
@@ -124,15 +143,13 @@ fn write_export(path: &Path, customer_count: usize, week: usize) -> Result<Amoun
     let (mut text, mut sum) =
         (String::from("Customer,Invoice Number,Invoice Date,Due Date,Total,Amount Due\n"), Amount::ZERO);
     for index in week * ITEM_COUNT / 10..week * ITEM_COUNT / 10 + ITEM_COUNT {
-        // A tenth of the items belong to ten large customers.
-        let customer = index * 7919 / 10 % if index % 10 == 0 { 10 } else { customer_count };
         let (total, issue_date) =
             (Amount((index * 7717 % 500_000 + 1000) as i64), today - (4 + index as i64 % 20).days());
         let open = if week > 0 && index % 10 == 3 { Amount(total.0 / 2) } else { total };
         writeln!(
             text,
             "customer{},INV-{index:07},{issue_date},{},{total},{open}",
-            customer % customer_count,
+            get_customer(index, customer_count),
             issue_date + 45.days()
         )?;
         sum += open;
@@ -167,29 +184,33 @@ fn main() -> Result<()> {
     let probe_id = prober.open_side(&hub, Some(&hub.address))?;
     wait_until("the trustline is open", || hub.is_open(&probe_id))?;
     println!("idle: {} MB resident, {} MB private", hub.read_memory("VmRSS")?, hub.read_memory("RssAnon")?);
-    let path = root.join("open.csv");
-    for (label, week, options) in
-        [("preview", 0, &["--dry-run"][..]), ("first import", 0, &[]), ("repeat", 0, &[]), ("next week", 1, &[])]
-    {
-        let sum = write_export(&path, customer_count, week)?;
-        println!("{label}: {}", measure_import(&hub, &path, options, &probe_id)?);
-        if options.is_empty() && online_count >= customer_count {
-            let sum_balances = || {
-                let views = hub.client.list_all::<Trustline>("/v1/trustlines", &[("search", "customer")]);
-                views.map(|views| views.iter().map(|view| view.balance).sum())
-            };
-            wait_until("the balances equal the export", || sum_balances().is_ok_and(|balance: Amount| balance == sum))?;
-        }
-    }
-    Ok(())
+    let (path, today) = (root.join("import.csv"), to_civil_date(read_wall_clock().get_date()));
+    let [yesterday, today] = [today.yesterday()?, today].map(|day| day.to_string());
+    let run_step = |label: &str, arguments: &[&str], expected: Amount| {
+        println!("{label}: {}", measure_import(&hub, &path, arguments, &probe_id)?);
+        let has_balances = || {
+            let views = hub.client.list_all::<Trustline>("/v1/trustlines", &[("search", "customer")]);
+            views.is_ok_and(|views| views.iter().map(|view| view.balance).sum::<Amount>() == expected)
+        };
+        wait_until("the balances equal the files", || online_count < customer_count || has_balances())
+    };
+    let (arguments, sum) =
+        (["import", "--complete", "--posted-through", &yesterday], write_export(&path, customer_count, 0)?);
+    run_step("preview", &[&arguments[..], &["--dry-run"]].concat(), Amount::ZERO)?;
+    ["first import", "repeat"].into_iter().try_for_each(|label| run_step(label, &arguments, sum))?;
+    let sum = write_export(&path, customer_count, 1)?;
+    run_step("next week", &arguments, sum)?;
+    ensure!(build_command(&["source", "bank"], &hub.directory)?.status()?.success(), "the source does not change");
+    let (arguments, sum) =
+        (["bank-statement", "--posted-through", &today], sum - write_bank_statement(&path, customer_count)?);
+    ["bank statement", "repeat"].into_iter().try_for_each(|label| run_step(label, &arguments, sum))
 }
 
-/// Imports `path` with `options` while the trustline `probe_id` gets other invoices, and describes the cost.
-fn measure_import(hub: &Node, path: &Path, options: &[&str], probe_id: &str) -> Result<String> {
-    let yesterday = to_civil_date(read_wall_clock().get_date()).yesterday()?.to_string();
-    let mut command = build_command(&["import", "--complete", "--posted-through", &yesterday], &hub.directory)?;
+/// Runs the command `arguments` on `path` while the trustline `probe_id` gets other invoices, and describes the cost.
+fn measure_import(hub: &Node, path: &Path, arguments: &[&str], probe_id: &str) -> Result<String> {
+    let mut command = build_command(arguments, &hub.directory)?;
     let (old_cpu_seconds, is_done) = (hub.read_cpu_seconds()?, AtomicBool::new(false));
-    let (started_at, mut import, mut private_memory) = (Instant::now(), command.arg(path).args(options).spawn()?, 0);
+    let (started_at, mut import, mut private_memory) = (Instant::now(), command.arg(path).spawn()?, 0);
     let (seconds, latencies) = thread::scope(|scope| {
         let probes = scope.spawn(|| hub.post_probes(probe_id, &is_done));
         let result = wait_until("the import ends", || {

@@ -4,10 +4,13 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{Date, Document, DocumentKey, DocumentKind};
+use sinbrook_protocol::ledger::{Date, Document, DocumentKey, DocumentKind, Source};
 
 use super::Account;
 use super::numbers::split_number;
+
+/// Starts the number of each document that sets the source.
+const SOURCE_PREFIX: &str = "source ";
 
 /// A payment, a credit note or a pending credit.
 #[derive(Clone)]
@@ -90,6 +93,27 @@ impl EnteredCredits {
 }
 
 impl Account<'_> {
+    /// Returns the payments that were typed before the source became `bank`, although its rows from `first_day` on may
+    /// have them. The opening balance has only those that are dated before `bank_from`.
+    pub(super) fn read_early_payments(&mut self, first_day: Date, bank_from: Option<Date>) -> EnteredCredits {
+        let sources = self.log.list_numbers(self.view.side, DocumentKind::Account, SOURCE_PREFIX, usize::MAX);
+        let number = sources.into_iter().max_by_key(|(_, sequence)| *sequence).map(|(number, _)| number);
+        let is_saved = self.state.get_account(self.view.side).source == Source::Bank;
+        let record =
+            number.filter(|_| is_saved).and_then(|number| self.find_own_record(DocumentKind::Account, &number));
+        let last_day = record.map(|record| record.booked_at.get_date());
+        if last_day.is_some_and(|day| day < first_day) {
+            return EnteredCredits::default();
+        }
+        let mut credits = self.read_entered_credits(&[DocumentKind::Payment], first_day);
+        credits.0.retain(|credit| {
+            !credit.is_bank_row
+                && credit.date.is_none_or(|date| Some(date) >= bank_from)
+                && last_day.is_none_or(|day| credit.entry_day.is_some_and(|entry_day| entry_day <= day))
+        });
+        credits
+    }
+
     /// Returns this firm's documents of `kinds` that were entered from `first_day` on, or are not saved yet.
     pub(super) fn read_entered_credits(&mut self, kinds: &[DocumentKind], first_day: Date) -> EnteredCredits {
         let issuer = self.view.side;

@@ -29,6 +29,7 @@ use sinbrook_formats::numbers::hash_text;
 /// The days that a transfer may take from the debtor's account to the creditor's.
 const MAX_TRANSFER_DAYS: i32 = 5;
 const REDATED_CAUSE: &str = "another file has a row of this amount on a nearby day, which may be this one";
+const EARLY_PAYMENT_CAUSE: &str = "a payment that was typed before the source became bank may have this money";
 const TYPED_CAUSE: &str = "the source is typed; record it, or dismiss it if a typed payment has it";
 
 /// What the owner states about the files, and what an earlier release knew.
@@ -337,7 +338,7 @@ struct AccountPlanner<'a, 'b> {
     options: &'a StatementOptions,
     period: Period,
     format_hash: &'a str,
-    /// With the source `typed`, the credits since the first row, if that is of a posted day.
+    /// The typed payments that may have the money of rows.
     entered: Option<EnteredCredits>,
     plan: &'a mut StatementPlan,
 }
@@ -346,9 +347,15 @@ impl AccountPlanner<'_, '_> {
     fn plan_rows(&mut self, mut rows: Vec<Row>) {
         let first_index = self.plan.documents.len();
         let first_day = rows.iter().map(|row| self.get_item(row).transaction.booking_date).min();
-        self.entered = (first_day
-            .filter(|day| self.period.source == Source::Typed && Some(*day) <= self.period.old_day))
-        .map(|day| self.account.read_entered_credits(&[DocumentKind::Payment], to_protocol_date(day)));
+        self.entered = first_day.and_then(|day| match self.period.source {
+            Source::Typed if Some(day) <= self.period.old_day => {
+                Some(self.account.read_entered_credits(&[DocumentKind::Payment], to_protocol_date(day)))
+            }
+            Source::Bank => {
+                Some(self.account.read_early_payments(to_protocol_date(day), self.firm.bank_from.map(to_protocol_date)))
+            }
+            _ => None,
+        });
         // The number of rows with each prefix that this import books or asks about without a pending credit of their own.
         let mut new_counts = BTreeMap::<String, usize>::new();
         rows.sort_by(|first, second| (first.item_index.0, &first.prefix).cmp(&(second.item_index.0, &second.prefix)));
@@ -409,6 +416,24 @@ impl AccountPlanner<'_, '_> {
         counts
     }
 
+    /// Returns why a payment of the log may have the money of `row`, and counts that payment as used.
+    fn find_earlier_payment(&mut self, row: &Row, absent_counts: &mut BTreeMap<String, usize>) -> Option<&'static str> {
+        match self.take_redated_payment(row, absent_counts) {
+            true => Some(REDATED_CAUSE),
+            false => (self.take_typed_payments(row) == Some(true)).then_some(EARLY_PAYMENT_CAUSE),
+        }
+    }
+
+    /// Uses up the typed payments that may be the money of `row`, and returns whether they cover it.
+    fn take_typed_payments(&mut self, row: &Row) -> Option<bool> {
+        let item = &self.plan.reports[row.item_index.0].items[row.item_index.1];
+        Some(self.entered.as_mut()?.take_row_amount(
+            row.amount,
+            to_protocol_date(item.transaction.booking_date),
+            &item.invoices,
+        ))
+    }
+
     /// Removes a payment that `row` may repeat under another date from `absent_counts`, and returns whether it had one.
     fn take_redated_payment(&self, row: &Row, absent_counts: &mut BTreeMap<String, usize>) -> bool {
         let BankTransaction { value_date, amount, .. } = self.get_item(row).transaction;
@@ -425,10 +450,10 @@ impl AccountPlanner<'_, '_> {
 
     /// Returns whether the credit `row` follows the last complete export, and the typed payments do not cover it.
     fn is_unentered(&mut self, row: &Row) -> bool {
-        let (item, side) = (&self.plan.reports[row.item_index.0].items[row.item_index.1], self.account.view.side);
+        let (item, side) = (self.get_item(row), self.account.view.side);
         let day = to_protocol_date(item.transaction.booking_date);
         self.account.state.get_account(side).statements[side].is_none_or(|header| header.posted_through < day)
-            && self.entered.as_mut().is_some_and(|entered| !entered.take_row_amount(row.amount, day, &item.invoices))
+            && self.take_typed_payments(row) == Some(false)
     }
 
     /// Plans the `rows` of one file whose numbers have the same prefix. Returns how many are new to the log, and no
@@ -467,9 +492,10 @@ impl AccountPlanner<'_, '_> {
                 match self.choose_action(row, has_similar) {
                     Action::Report(..) | Action::Skip(_) if is_pending => Action::Skip("an earlier import has it"),
                     // The number of a pending row is taken, so `keep_unlisted_credits` asks about it.
-                    Action::Book if self.take_redated_payment(row, absent_counts) => match is_pending {
-                        true => Action::Skip(REDATED_CAUSE),
-                        false => Action::Report(CreditOrigin::UnclearCredit, REDATED_CAUSE.into()),
+                    Action::Book if let Some(cause) = self.find_earlier_payment(row, absent_counts) => match is_pending
+                    {
+                        true => Action::Skip(cause),
+                        false => Action::Report(CreditOrigin::UnclearCredit, cause.into()),
                     },
                     action => action,
                 }
