@@ -6,6 +6,7 @@ pub mod disk;
 pub mod files;
 #[cfg(unix)]
 pub mod hosting;
+pub mod memory;
 pub mod process;
 pub mod random;
 pub mod scheduling;

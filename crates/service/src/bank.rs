@@ -12,6 +12,7 @@ use sinbrook_protocol::node::DocumentState;
 use sinbrook_reconciliation::payments::{
     BankEffect, BankReport, PlannedDocument, StatementOptions, StatementPlan, build_posted_through, plan_statements,
 };
+use sinbrook_store::database::Reader;
 use sinbrook_store::local_settings::LocalSettings;
 use sinbrook_store::transfer_archive::read_known_rows;
 use utoipa::{IntoParams, ToSchema};
@@ -60,14 +61,16 @@ impl Service {
         let (firm, views, data_directory) =
             (self.get_firm_view(), self.read_accounts().await, self.data_directory.clone());
         let (source, peer_names) = (firm.source, Vec::from_iter(views.iter().map(|view| view.peer_name.clone())));
-        let plan = self.read_ledger(move |ledger| {
+        self.engine.flush().await;
+        let plan = self.run_file_task(move || {
+            let ledger = &Reader::open(&data_directory).map_err(ServiceError::from)?;
             let first_date = statements.iter().flat_map(|statement| &statement.items).map(|item| item.value_date).min();
             let (archived_keys, archived_days) =
                 read_known_rows(&data_directory, first_date).map_err(ServiceError::internal)?;
             let options = StatementOptions { posted_through, first_day: from, archived_keys, archived_days };
             Ok::<_, ServiceError>(plan_statements(&firm, views, ledger, statements, &options)?)
         });
-        let StatementPlan { mut reports, documents, mut attestations } = plan.await?;
+        let StatementPlan { mut reports, documents, mut attestations } = plan.await??;
         if is_preview {
             return Ok(reports);
         }

@@ -1,12 +1,13 @@
 //! Imports files of invoices and complete exports.
 
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use sinbrook_engine::event_loop::authors::keep_author;
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_formats::import::{ConfirmedLayouts, FormatOptions, ParsedFile};
 use sinbrook_reconciliation::import::{ImportContext, ImportOptions, ImportReport, plan_import};
+use sinbrook_platform::memory::{map_large_blocks, release_free_pages};
 use sinbrook_reports::exports::BookedExports;
 use sinbrook_store::database::Reader;
 use sinbrook_store::local_settings::LocalSettings;
@@ -14,9 +15,13 @@ use tokio::runtime::{Builder, Runtime};
 
 use super::{Service, ServiceError};
 
+/// A shorter task frees too little memory to search the whole heap for it.
+const MIN_LARGE_TASK_DURATION: Duration = Duration::from_millis(100);
+
 /// Has the one thread that parses and plans all files. An allocator keeps freed memory for the thread that has used it, so
 /// on a pool each thread would end up with the memory of the largest import.
 static FILE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    map_large_blocks();
     let mut builder = Builder::new_current_thread();
     builder.max_blocking_threads(1).thread_keep_alive(Duration::MAX).thread_name("files");
     builder.build().expect("a runtime without drivers needs no resource")
@@ -28,8 +33,13 @@ impl Service {
         &self,
         task: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, ServiceError> {
+        let run_task = || {
+            let (started_at, result) = (Instant::now(), task());
+            (started_at.elapsed() >= MIN_LARGE_TASK_DURATION).then(release_free_pages);
+            result
+        };
         // A thread that this one starts would inherit its priority.
-        self.run_blocking(|| FILE_RUNTIME.spawn_blocking(task)).await?.await.map_err(ServiceError::internal)
+        self.run_blocking(|| FILE_RUNTIME.spawn_blocking(run_task)).await?.await.map_err(ServiceError::internal)
     }
 
     /// Returns the layouts of CSV files that the owner has confirmed.

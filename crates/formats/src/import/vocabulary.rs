@@ -1,9 +1,10 @@
 //! The column names and keywords of `vocabulary.toml`.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
+use foldhash::HashMap;
 use serde::Deserialize;
 use unicode_normalization::UnicodeNormalization;
 
@@ -204,7 +205,7 @@ fn find_key<'a, Key>(lists: &'a BTreeMap<Key, WordList>, text: &str) -> Option<&
 
 /// Replaces the HTML tags, `&nbsp;` and terminal colour codes of `text` with spaces. `<PENDING>` is no tag.
 pub(super) fn remove_markup(text: &str) -> Cow<'_, str> {
-    if !text.contains(['<', '&', '\x1b']) {
+    if !text.bytes().any(|byte| b"<&\x1b".contains(&byte)) {
         return text.into();
     }
     let text = text.replace("&nbsp;", " ");
@@ -236,6 +237,7 @@ pub(super) fn fold_word(text: &str) -> String {
     let add_character = |character: char| match character {
         '#' => word.push_str("no"),
         '°' => word.push('o'),
+        _ if character.is_ascii_alphanumeric() => word.push(character.to_ascii_lowercase()),
         _ if character.is_alphanumeric() || character == '%' => word.extend(character.to_lowercase()),
         _ => {}
     };

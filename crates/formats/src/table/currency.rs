@@ -47,7 +47,10 @@ pub fn find_currency(amount: &str) -> Option<&str> {
 fn find_symbol_codes(text: &str) -> Option<&'static str> {
     let to_lowercase = |text| str::chars(text).flat_map(char::to_lowercase);
     let text = text.trim_end_matches('.');
-    SYMBOLS.into_iter().find(|(symbol, _)| to_lowercase(*symbol).eq(to_lowercase(text))).map(|(_, codes)| codes)
+    let is_ascii = text.is_ascii();
+    let is_match =
+        |symbol| if is_ascii { text.eq_ignore_ascii_case(symbol) } else { to_lowercase(symbol).eq(to_lowercase(text)) };
+    SYMBOLS.iter().find(|(symbol, _)| is_match(*symbol)).map(|(_, codes)| *codes)
 }
 
 fn contains_code(codes: &str, code: &str) -> bool {

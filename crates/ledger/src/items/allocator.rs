@@ -21,7 +21,9 @@ impl OpenItems {
         let queues = [Queue::Held, Queue::Free, Queue::Waiting, Queue::Closed];
         let keys = queues.into_iter().map(|build_queue| (build_queue(creditor), id.get_due_position()));
         let mut keys = keys.chain([(Queue::Immature(creditor), id.get_maturity_position(terms))]);
-        keys.find_map(|key| self.changes.find_row(key, read_stored))?.into_item()
+        // An item is in one queue, so one that is buffered needs no read of the others.
+        let buffered = keys.clone().find_map(|key| self.changes.find_row(key, &|_, _, _| Vec::new()));
+        buffered.or_else(|| keys.find_map(|key| self.changes.find_row(key, read_stored)))?.into_item()
     }
 }
 

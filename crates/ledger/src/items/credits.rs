@@ -153,11 +153,12 @@ impl Allocator<'_> {
                 for reason in [HoldReason::Dispute, HoldReason::Receivable] {
                     self.pay_shares(credit, id, &[&|hold| hold.reason == reason]);
                 }
-            } else {
-                self.pay_shares(credit, id, &[&|hold| target.announcement == Some(hold)]);
+            } else if let Some(announcement) = target.announcement {
+                self.pay_shares(credit, id, &[&|hold| hold == announcement]);
             }
         }
-        for &id in target.invoices.iter().filter(|_| target.announcement.is_none()) {
+        let has_holds = self.items.held[credit.creditor.get_opposite()].0 > 0;
+        for &id in target.invoices.iter().filter(|_| target.announcement.is_none() && has_holds) {
             self.pay_invoice(credit, id, |invoice| invoice.sum_shares(|hold| hold.reason == HoldReason::Unreconciled));
         }
     }

@@ -91,6 +91,9 @@ impl Replica {
         let (link, kind, mut spellings) = (self.connection.link, DocumentKind::Invoice, BTreeSet::new());
         for issuer in Side::ALL.into_iter().filter(|side| creditor.is_none_or(|creditor| creditor == *side)) {
             let key = DocumentKey { issuer, kind, number: number.clone() };
+            if effects.find_document(link, &key).is_some() {
+                return;
+            }
             let is_match = |other: &String| {
                 kind.get_identity(other) == kind.get_identity(number)
                     && effects.find_document(link, &DocumentKey { number: other.clone(), ..key }).is_some()

@@ -49,7 +49,7 @@ struct Row<'a> {
     side: FileSide,
     is_e_invoice: bool,
     /// The index of its result. A receipt or a debit has none.
-    result_index: Option<usize>,
+    result_index: Option<u32>,
 }
 
 /// What is the same for all trustlines.
@@ -84,7 +84,9 @@ pub fn plan_import(
     planner.check_statement_rows(&files, &rows, &links)?;
     let moved_invoices = MovedInvoices::find(&planner, &rows, &links, &mut plan)?;
     plan.results.reserve_exact(rows.len());
-    let mut account_rows = vec![Vec::new(); context.accounts.len()];
+    let mut row_counts = vec![0; context.accounts.len()];
+    links.iter().flatten().for_each(|link| row_counts[link.get_index()] += 1);
+    let mut account_rows = Vec::from_iter(row_counts.into_iter().map(Vec::with_capacity));
     for (row, link) in rows.iter().zip(links) {
         plan.results.extend(row.result_index.map(|_| planner.build_unmatched_result(row, &link)));
         link.into_iter().for_each(|link| account_rows[link.get_index()].push(*row));
@@ -349,7 +351,7 @@ impl ImportPlan {
         }
         result.saved_number.take_if(|number| **number == *row.item.number);
         result.link = Some(draft.account.link);
-        row.result_index.into_iter().for_each(|index| self.results[index] = result.clone());
+        row.result_index.into_iter().for_each(|index| self.results[index as usize] = result.clone());
     }
 }
 

@@ -21,7 +21,7 @@ pub(super) struct MovedInvoices {
     /// By trustline: each old copy, and the counterparty of the row that has its number.
     old_copies: BTreeMap<LinkId, Vec<(SavedDocument, String)>>,
     /// By the index of a row's result: why that row is not posted.
-    errors: HashMap<usize, RowError>,
+    errors: HashMap<u32, RowError>,
 }
 
 impl MovedInvoices {

@@ -17,6 +17,9 @@ pub(super) const FOREIGN_CAUSE: &str = "it is in another currency";
 /// The cause of a doubt about a row that is listed on several trustlines.
 pub(super) const SHARED_CAUSE: &str = "it may pay the invoices of several firms";
 
+/// A look-up of one open item takes as long as a scan of this many.
+const SCAN_SPEEDUP: usize = 10;
+
 /// What a transaction is to one trustline.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Role {
@@ -216,15 +219,21 @@ fn add_documents(account: &mut Account, index: &mut NumberIndex) {
     ];
     for (kind, issuer, document_kind) in kinds {
         let mut documents = Vec::new();
-        for (number, _) in account.log.list_numbers(issuer, document_kind, "", usize::MAX) {
+        let numbers = account.log.list_numbers(issuer, document_kind, "", usize::MAX);
+        let number_count = numbers.len();
+        for (number, _) in numbers {
             if index.may_be_named(&number) {
                 let record = account.log.find_document(&DocumentKey { issuer, kind: document_kind, number });
-                documents.extend(record.map(|record| (record.document, true)));
+                documents.extend(record.map(|record| (record.document, Some(record.sequence))));
             }
         }
         let unsaved = account.iter_unsaved().filter(|document| issuer == side && document.get_kind() == document_kind);
-        documents.extend(unsaved.map(|document| (document.clone(), false)));
-        for (document, is_saved) in documents {
+        documents.extend(unsaved.map(|document| (document.clone(), None)));
+        // One scan is cheaper than a look-up of each item, unless the files name only a few.
+        let read_rows = |queue, from, limit| account.log.read_rows(queue, from, limit);
+        let open_items = (document_kind == DocumentKind::Invoice && documents.len() * SCAN_SPEEDUP > number_count)
+            .then(|| account.state.list_items(issuer, &read_rows));
+        for (document, sequence) in documents {
             let is_open = match document.body {
                 DocumentBody::Hold { reason: HoldReason::Payment, .. } => {
                     let key = DocumentKey { issuer, kind: DocumentKind::Release, number: document.number.clone() };
@@ -235,13 +244,11 @@ fn add_documents(account: &mut Account, index: &mut NumberIndex) {
                     }
                 }
                 DocumentBody::Hold { .. } => continue,
-                _ => {
-                    !is_saved
-                        || account
-                            .state
-                            .find_invoice(issuer, &document.number, account.log)
-                            .is_some_and(|item| item.remainder > Amount::ZERO)
-                }
+                _ => sequence.is_none_or(|sequence| match &open_items {
+                    Some(items) => items.binary_search_by_key(&sequence, |item| item.id.sequence).is_ok(),
+                    None => (account.state.find_invoice(issuer, &document.number, account.log))
+                        .is_some_and(|item| item.remainder > Amount::ZERO),
+                }),
             };
             let amount = document.get_amount().unwrap_or_default();
             index.add_document(KnownNumber { link, kind, number: document.number, amount, is_open });

@@ -48,6 +48,8 @@ pub struct NumberIndex {
     /// The hashes of the number keys of all phrases.
     phrase_hashes: HashSet<u64>,
     by_key: HashMap<String, Vec<KnownNumber>>,
+    /// The kinds that `by_key` has.
+    kinds: HashSet<NumberKind>,
     /// The open invoices by the keys of [`list_aliases`].
     by_alias: HashMap<String, Vec<KnownNumber>>,
 }
@@ -58,7 +60,7 @@ impl NumberIndex {
         let hasher = RandomState::new();
         let texts = transactions.flat_map(|transaction| [&transaction.reference, &transaction.other_text]);
         let phrase_hashes = texts.flat_map(|text| list_number_keys(text)).map(|key| hasher.hash_one(key)).collect();
-        Self { hasher, phrase_hashes, by_key: HashMap::new(), by_alias: HashMap::new() }
+        Self { hasher, phrase_hashes, by_key: HashMap::new(), kinds: HashSet::new(), by_alias: HashMap::new() }
     }
 
     /// Returns whether a transaction may name the document with `number`.
@@ -81,6 +83,7 @@ impl NumberIndex {
             }
         }
         if self.has_phrase(&key) {
+            self.kinds.insert(document.kind);
             self.by_key.entry(key).or_default().push(document);
         }
     }
@@ -152,6 +155,9 @@ impl NumberIndex {
         kind: NumberKind,
         party_link: Option<LinkId>,
     ) -> Vec<&KnownNumber> {
+        if !self.kinds.contains(&kind) {
+            return Vec::new();
+        }
         let is_distinctive = |number: &str| number.contains(char::is_alphabetic) && number.contains(char::is_numeric);
         let is_match = |document: &&KnownNumber| {
             document.kind == kind
