@@ -80,10 +80,11 @@ impl Allocator<'_> {
     /// shares fill them in order, which is wrong if a payment that the source lacks has paid a part of the first ones.
     pub fn spread_announcement(&mut self, hold: HoldId, amount: Amount, invoices: &[ItemId]) {
         let (creditor, mut names) = (hold.get_creditor(), Vec::new());
+        let awaits_first_day = self.rules >= EntryRules::Version8 && self.items.get_source(creditor) != Source::Typed;
         for &id in invoices.iter().filter(|_| invoices.len() > 1) {
             let Some(item) = self.find_item(creditor, id) else { continue };
             let rest = amount - item.sum_shares(|other| other == hold);
-            if rest > Amount::ZERO && self.items.get_posted_day(creditor).is_some() {
+            if rest > Amount::ZERO && (awaits_first_day || self.items.get_posted_day(creditor).is_some()) {
                 self.change_named_amount(creditor, Position::from_invoice(id), Some(id), rest);
                 names.push((Position::from_invoice(id), rest));
             }

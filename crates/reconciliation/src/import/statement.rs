@@ -86,9 +86,10 @@ impl Planner<'_> {
         let has_items = !rows.is_empty() || draft.state.get_claims(creditor) > Amount::ZERO;
         let has_history =
             summary.statements[account.side].is_some() || summary.credit + summary.set_off_amount > Amount::ZERO;
-        let is_customer =
-            side == FileSide::Receivables && (draft.state.get_limit(debtor) > Amount::ZERO || !account.has_caught_up);
-        let Some(attestation) = self.attestation.as_ref().filter(|_| has_items || has_history || is_customer) else {
+        // An empty list also bounds the invoices of its days that arrive later.
+        let may_be_invoiced = draft.state.get_limit(debtor) > Amount::ZERO || !account.has_caught_up;
+        let Some(attestation) = self.attestation.as_ref().filter(|_| has_items || has_history || may_be_invoiced)
+        else {
             return Ok(None);
         };
         let posted_through = to_protocol_date(attestation.posted_through);

@@ -17,6 +17,7 @@ use sinbrook_protocol::ledger::{
 
 use super::entered::{EnteredCredit, EnteredCredits};
 use super::numbers::{format_number, split_number};
+use super::transfers::split_text;
 use super::{Account, format_text};
 use crate::import::AccountDraft;
 
@@ -230,8 +231,9 @@ fn build_credit(amount: Amount, day: Date, invoices: Vec<String>) -> PendingCred
     PendingCredit { amount, day, invoices, origin: CreditOrigin::UnclearCredit, text: None }
 }
 
-/// Returns the question with `number` and `cause` that replaces `credit`.
+/// Returns the question with `number` and `cause` that replaces `credit`. It keeps the bank's text.
 pub(super) fn build_question(number: String, credit: PendingCredit, cause: &str) -> Document {
-    let (origin, text) = (CreditOrigin::UnclearCredit, Some(format_text(cause, None)));
+    let reference = credit.text.as_deref().and_then(|text| split_text(text).1).map(String::from);
+    let (origin, text) = (CreditOrigin::UnclearCredit, Some(format_text(cause, reference.as_ref())));
     Document { number, body: DocumentBody::PendingCredit(PendingCredit { origin, text, ..credit }) }
 }

@@ -85,6 +85,11 @@ pub(super) fn format_text(cause: &str, reference: Option<&String>) -> String {
     text[..text.floor_char_boundary(MAX_TEXT_BYTES)].into()
 }
 
+/// Returns the cause and the reference in a result of [`format_text`].
+pub(super) fn split_text(text: &str) -> (&str, Option<&str>) {
+    text.split_once(TEXT_SEPARATOR).map_or((text, None), |(cause, rest)| (cause, Some(rest)))
+}
+
 /// Returns the exclusion of the `invoice` that records a return, unless that has one itself.
 pub(super) fn exclude_return(invoice: &Document) -> Option<Document> {
     let body = DocumentBody::Exclude { invoice: invoice.number.clone(), exclusion: Some(Exclusion::Other) };
@@ -95,8 +100,7 @@ pub(super) fn exclude_return(invoice: &Document) -> Option<Document> {
 impl Transfer {
     fn new(view: &AccountView, source: Source, number: &str, credit: &PendingCredit, is_question: bool) -> Self {
         let (text, origin) = (credit.text.as_deref().unwrap_or_default(), credit.origin);
-        let (cause, reference) =
-            text.split_once(TEXT_SEPARATOR).map_or((text, None), |(cause, rest)| (cause, Some(rest)));
+        let (cause, reference) = split_text(text);
         let foreign =
             cause.strip_prefix(FOREIGN_CAUSE).and_then(|rest| rest.trim_matches([' ', '(', ')']).split_once(' '));
         let amount = foreign.and_then(|(amount, _)| amount.parse().ok()).unwrap_or(credit.amount);

@@ -36,13 +36,15 @@ for (const [kind, fields] of Object.entries({
   payment: { invoices: ["M-1"], decision: "record" },
   credit_note: { invoice: "M-1" },
 })) {
-  test(`proposes no amount for an announcement that a ${kind} has lowered`, async () => {
+  test(`keeps an announcement beside a ${kind}, and books no money of it twice`, async () => {
     const { mill, bakery, id } = await startWithInvoice();
     await bakery.node.issueDocument(id, "announcement", "T-1", { invoices: ["M-1"] });
     await mill.node.issueDocument(id, kind, "P-1", { amount: "400", ...fields });
-    await mill.clickButton("Confirm receipt", mill.getRow("Payments on their way", /T-1.*600\.00/));
-    assert.equal(await mill.page.getByLabel("Amount").inputValue(), "");
-    await mill.waitForText("dialog", /1,000\.00 was announced.*600\.00/);
+    await mill.clickButton("Confirm receipt", mill.getRow("Payments on their way", /T-1.*1,000\.00/));
+    assert.equal(await mill.page.getByLabel("Amount").inputValue(), "1000.00");
+    await mill.submitDialog({}, "Confirm");
+    if (kind === "payment") await mill.waitForText("dialog", /P-1.*400\.00.*may record its money/s);
+    else await mill.waitForText("dialog", /limit/);
   });
 }
 

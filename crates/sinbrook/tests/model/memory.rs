@@ -239,7 +239,8 @@ impl MemoryBackend {
 
     fn submit_body(&mut self, firm: usize, link: usize, body: DocumentBody) -> Response {
         self.now.0 += 1;
-        self.submit_all(firm, link, [Document { number: self.now.0.to_string(), body }])
+        let prefix = if matches!(body, DocumentBody::Source { .. }) { "source " } else { "" };
+        self.submit_all(firm, link, [Document { number: format!("{prefix}{}", self.now.0), body }])
     }
 
     fn import_file(&mut self, firm: usize, query: &str, file: &str) -> Result<Value, Box<dyn std::error::Error>> {

@@ -240,7 +240,8 @@ fn imports_one_row_without_loading_the_open_rows_of_its_customer() {
     let initial_peak = read_peak();
     assert_eq!(import_statement(mill, &[&path, "--posted-through", &format_day(3)]), json!(["saved"]));
     assert_eq!(mill.run_json(&["transfers"])["next_cursor"], "100");
-    let growth = read_peak() - initial_peak;
+    // The kernel's counts are approximate, so the peak can fall by a few pages.
+    let growth = read_peak().saturating_sub(initial_peak);
     assert!(growth < MAX_GROWTH_KIBIBYTES, "one row and one page raised the peak memory by {growth} KiB");
 }
 
@@ -305,7 +306,9 @@ fn converts_open_transfers_once_and_books_no_row_of_an_earlier_release_again() {
                 ["already_saved", "unmatched", "already_saved"],
                 "{fixture}"
             );
-            brewery.run_json(&["resolve-transfer", &find_transfer(brewery), "record"]);
+            // The new row is a question too, because a payment without a date was typed since its day.
+            assert_eq!(list_field(brewery, "/v1/transfers", "amount"), json!(["7.00", "33.00"]), "{fixture}");
+            (0..2).for_each(|_| drop(brewery.run_json(&["resolve-transfer", &find_transfer(brewery), "record"])));
             brewery.stop(Signal::KILL);
             brewery.start();
             let trustline = TrustlineId::from_keys(brewery.public_key, inn.public_key);

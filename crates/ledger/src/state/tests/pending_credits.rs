@@ -108,6 +108,17 @@ fn false_statement_hides_neither_an_announcement_nor_a_debit_of_one_invoice() {
 }
 
 #[test]
+fn announcement_before_the_first_statement_counts_against_each_of_its_invoices() {
+    let mut log = Log::new_version_7();
+    ["A", "B"].into_iter().for_each(|number| _ = log.issue_invoice(SELLER, number, 300).unwrap());
+    log.issue_valid(SELLER, DocumentBody::Source { source: Source::Books, posted_through: None });
+    log.issue_valid(BUYER, build_hold(400, HoldReason::Payment, &["A", "B"]));
+    log.issue_valid(BUYER, DocumentBody::Amend(vec![Setting::PaymentRun(true)]));
+    log.issue_statement(build_header(100), &[("A", 300), ("B", 300)]).unwrap();
+    assert_eq!(log.get_debt(), [600, 0]);
+}
+
+#[test]
 fn question_lasts_until_a_document_with_its_number_decides_it() {
     let invoice = DocumentBody::Invoice { amount: Amount(100), issue_date: Some(Date(96)), due_date: None };
     let cases = [
