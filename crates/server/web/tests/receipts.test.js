@@ -42,9 +42,9 @@ for (const [kind, fields] of Object.entries({
     await mill.node.issueDocument(id, kind, "P-1", { amount: "400", ...fields });
     await mill.clickButton("Confirm receipt", mill.getRow("Payments on their way", /T-1.*1,000\.00/));
     assert.equal(await mill.page.getByLabel("Amount").inputValue(), "1000.00");
-    await mill.submitDialog({}, "Confirm");
+    await mill.submitDialog(kind === "payment" ? {} : { Amount: "600" }, "Confirm");
     if (kind === "payment") await mill.waitForText("dialog", /P-1.*400\.00.*may record its money/s);
-    else await mill.waitForText("dialog", /limit/);
+    else await mill.getRow("Payments on their way", /T-1/).waitFor({ state: "hidden" });
   });
 }
 
