@@ -11,6 +11,7 @@ use sinbrook_simulator::optimum::{Debt, compute_max_circulation};
 use sinbrook_simulator::report::compute_percent;
 use sinbrook_simulator::simulator::{Options, Simulation, build_invoice};
 
+use crate::campaign::read_variable;
 use crate::invariants::{REST_TIMEOUT, compute_optimum, has_resolved_all};
 use crate::support::{DEBT, SAVED, SimulationExt, is_refusal};
 
@@ -94,7 +95,7 @@ pub fn assert_scores<Case: Copy + Send + Sync + std::fmt::Debug>(
     assert_min_scores(90.0, cases, seed_count, measure);
 }
 
-/// Does the same for `min_percent`.
+/// Does the same for `min_percent`. `SCORE_FIRST_SEED` and `SCORE_SEED_COUNT` select other seeds.
 #[track_caller]
 pub fn assert_min_scores<Case: Copy + Send + Sync + std::fmt::Debug>(
     min_percent: f64,
@@ -102,7 +103,9 @@ pub fn assert_min_scores<Case: Copy + Send + Sync + std::fmt::Debug>(
     seed_count: u64,
     measure: impl Fn(Case, u64) -> f64 + Sync,
 ) {
-    let runs = Vec::from_iter(cases.iter().flat_map(|&case| (0..seed_count).map(move |seed| (case, seed))));
+    let first_seed = read_variable("SCORE_FIRST_SEED", 0);
+    let seeds = first_seed..first_seed + read_variable("SCORE_SEED_COUNT", seed_count);
+    let runs = Vec::from_iter(cases.iter().flat_map(|&case| seeds.clone().map(move |seed| (case, seed))));
     let scores = runs.par_iter().map(|&(case, seed)| (case, seed, measure(case, seed).floor()));
     let misses: Vec<_> = scores.filter(|&(_, _, percent)| percent < min_percent).collect();
     assert!(

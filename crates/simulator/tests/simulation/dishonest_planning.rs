@@ -1,6 +1,4 @@
 //! One percent of the firms take part in planning, but do not lift their plan. P5 must hold among the others, in trade.
-//!
-//! `ATTACK_TEST_SEED_COUNT` sets the number of workloads for each attack. See [`crate::dishonest_minority`] for the other variables.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -150,13 +148,11 @@ fn measure_score(seed: u64, firm_count: u32, attack: Attack, evasion: Evasion) -
     })
 }
 
-/// Asserts P5 among 300 firms for each of `evasions` and, by default, `seed_count` workloads.
+/// Asserts P5 among 300 firms for each of `evasions` and `seed_count` workloads.
 #[track_caller]
 fn assert_attack_fails(attack: Attack, evasions: &[Evasion], seed_count: u64) {
-    let (first_seed, firm_count) = (read_variable("ATTACK_TEST_SEED", 1), read_variable("ATTACK_TEST_FIRMS", 300));
-    assert_scores(evasions, read_variable("ATTACK_TEST_SEED_COUNT", seed_count), |evasion, index| {
-        measure_score(first_seed + index, firm_count as u32, attack, evasion)
-    });
+    let firm_count = read_variable("ATTACK_TEST_FIRMS", 300) as u32;
+    assert_scores(evasions, seed_count, |evasion, seed| measure_score(seed + 1, firm_count, attack, evasion));
 }
 
 #[test]
