@@ -93,9 +93,7 @@ impl Estimator {
     /// Moves the estimates toward the node's own documents, at the start of a batch.
     pub fn update_estimates(&mut self) {
         self.merged_links.clear();
-        let mut amounts = Vec::from(self.amounts.clone());
-        amounts.sort_unstable();
-        if let Some(own_median) = amounts.get(amounts.len() / 2).map(|median| f64::from(median.0)) {
+        if let Some(own_median) = self.find_own_median().map(|median| f64::from(median.0)) {
             // The first estimate is rounded to a power of four, because the neighbours see it.
             let unit = 2.0 * f64::from(Magnitude::DOUBLING);
             let move_median = |median: f64| median + MEDIAN_STEP.copysign(own_median - median);
@@ -104,6 +102,18 @@ impl Estimator {
         for mean in [&mut self.near_limit_percent, &mut self.frequent_percent, &mut self.hop_count] {
             mean.update_value();
         }
+    }
+
+    fn find_own_median(&self) -> Option<Magnitude> {
+        let mut amounts = Vec::from(self.amounts.clone());
+        amounts.sort_unstable();
+        amounts.get(amounts.len() / 2).copied()
+    }
+
+    /// Returns the estimated median, but at most four times the node's own. A node's first estimate can be one neighbour's false value.
+    pub fn find_bounded_median(&self) -> Option<Amount> {
+        let max_median = self.find_own_median()?.shift(2 * Magnitude::DOUBLING as i16);
+        Some(self.get_estimates().median?.min(max_median).get_max_amount())
     }
 
     pub fn get_estimates(&self) -> Estimates {

@@ -39,6 +39,10 @@ pub struct BatchScheduler {
     /// The time of the node's last document, and until when small amounts do not wait because the network is idle.
     document_at: Time,
     idle_end: Time,
+    /// Until when they do not wait at this node alone, because the nodes near it are idle.
+    local_idle_end: Time,
+    /// The link on which the last batch has arrived.
+    source: Option<LinkId>,
     /// The last time at which a link has come up, and with it debt that can wait.
     link_up_at: Time,
     /// The ids of the last floods that the node has joined. A flood could otherwise circulate on a slow loop forever.
@@ -80,6 +84,7 @@ impl BatchScheduler {
     /// Takes a `link` that has gone down, before the planner does. In steady trade some firm is always absent.
     pub fn handle_link_down(&mut self, context: &mut Context, link: LinkId) {
         self.overlay.handle_link_change(context.now, link);
+        self.source.take_if(|source| *source == link);
         let Debts { payable, receivable, .. } = context.planner.get_debts(link);
         if payable.max(receivable).0 > 0 && context.hold.end <= context.now {
             let id = context.random.random();
@@ -162,18 +167,32 @@ impl BatchScheduler {
         }
     }
 
-    /// Passes on an idle check that has passed `hop_count` idle nodes, or floods its result.
+    /// Passes on an idle check that has passed `hop_count` idle nodes. A high count ends the hold here, and a higher one everywhere.
     ///
     /// False batches would make small amounts wait after trade has ended. One node has too few documents to notice that end.
     pub fn handle_idle_check(&mut self, context: &mut Context, hop_count: u8) {
         let now = context.now;
-        if now - self.document_at < IDLE_TIMES.start || now < self.idle_end || context.hold.end <= now {
+        if now - self.document_at < IDLE_TIMES.start || now < self.idle_end {
             return;
         }
-        if hop_count >= IDLE_NODE_COUNT {
+        if self.local_idle_end <= now {
+            if context.hold.end <= now {
+                return;
+            }
+            if hop_count >= LOCAL_IDLE_NODE_COUNT {
+                self.local_idle_end = now + IDLE_BATCH_DURATION;
+                (context.hold.end, context.hold.descent_start) = (now, context.hold.descent_start.min(now));
+                self.handle_idle_check(context, 0);
+            }
+        }
+        // In a small network, nearly every check would otherwise reach the firm that starts false batches.
+        let avoided_link = self.source.filter(|_| hop_count < 2 * LOCAL_IDLE_NODE_COUNT);
+        let links = context.planner.iter_links().filter(|&link| Some(link) != avoided_link);
+        let next_link = links.choose(&mut context.random).or(avoided_link);
+        if hop_count >= 2 * LOCAL_IDLE_NODE_COUNT + IDLE_NODE_COUNT {
             let id = context.random.random();
             self.start_batch(context, None, Batch { id, kind: BatchKind::Idle, ..Batch::default() });
-        } else if let Some(link) = context.planner.iter_links().choose(&mut context.random) {
+        } else if let Some(link) = next_link {
             context.send_message(link, DiscoveryMessage::IdleCheck { hop_count: hop_count + 1 });
         }
     }
@@ -239,7 +258,7 @@ impl BatchScheduler {
         let own_period = self.period.mul_f64(2.0 * (-idle_time.div_duration_f64(PERIOD_HALF_LIFE)).exp2());
         let period = own_period.max(Duration::from_millis(batch.period_ms.into()));
         (self.started_at, self.period) = (Some(now), clamp_period(context, period));
-        self.has_new_document = false;
+        (self.has_new_document, self.source) = (false, source);
         self.join_flood(batch.id);
         // False heartbeats must not defer debt for good, so any node can turn one into a new flood.
         if batch.kind == BatchKind::Heartbeat && self.get_due_kind(now) != BatchKind::Heartbeat {
@@ -250,7 +269,7 @@ impl BatchScheduler {
             self.full_started_at = Some(now);
         }
         self.estimator.update_estimates();
-        context.median_invoice = self.estimator.get_estimates().median.map(|median| median.get_max_amount());
+        context.median_invoice = self.estimator.find_bounded_median();
         if batch.kind == BatchKind::Heartbeat {
             context.planner.postpone_deferred_debt();
         } else {
@@ -258,7 +277,7 @@ impl BatchScheduler {
             context.planner.start_batch(now);
             context.delay_walks(self.period / 4);
         }
-        if self.idle_end <= now {
+        if self.idle_end.max(self.local_idle_end) <= now {
             self.start_hold(context, now, batch.kind == BatchKind::Idle);
         }
         if batch.kind == BatchKind::Idle {

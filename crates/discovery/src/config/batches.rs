@@ -28,6 +28,9 @@ pub const IDLE_TIMES: Range<Duration> = Duration::from_secs(200)..Duration::from
 /// in ordinary trade, so half of that count would be reached daily among 500 firms.
 pub const IDLE_NODE_COUNT: u8 = 128;
 pub const IDLE_BATCH_DURATION: Duration = Duration::from_secs(400);
+/// From this count on, a check ends the wait at each node that it passes. Up to twice the count, it avoids the source of the batches.
+/// That can trap it among a few nodes, so those hops do not count toward [`IDLE_NODE_COUNT`].
+pub const LOCAL_IDLE_NODE_COUNT: u8 = 32;
 /// An amount is *small* below a share of the median invoice. That share grows with the lift hops per invoice, up to this count.
 pub const SMALL_AMOUNT_SHARES: Range<f64> = 0.125..0.375;
 pub const COSTLY_HOP_COUNT: f64 = 8.0;

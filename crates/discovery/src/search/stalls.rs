@@ -42,6 +42,14 @@ impl Stalls {
         self.check_at.map(|time| time.max(get_wait_end(context)))
     }
 
+    /// Returns whether a link that has just been stalled past its grace score still has a plan.
+    fn has_suspect(&self, context: &Context) -> bool {
+        self.scores.iter().any(|(&link, &(score, time))| {
+            let is_recent = context.now - time < STALL_CHECK_INTERVAL.mul_f64(STALL_GRACE_SCORE);
+            score >= STALL_GRACE_SCORE && is_recent && context.planner.get_outflow(link) != Amount::ZERO
+        })
+    }
+
     /// Returns whether slow planning explains dead ends. A neighbour can forge the floods, so they do for a limited time.
     fn poll_planning(&mut self, context: &Context) -> bool {
         let (start, last_flood) = &mut self.planning_times;
@@ -83,6 +91,10 @@ impl Search {
         let interval = STALL_CHECK_INTERVAL.max(context.congestion.get_hop_time() * STALL_CHECK_HOPS);
         if self.stalls.poll_timeout(context).is_some_and(|time| time <= now) {
             self.stalls.check_at = None;
+            // Each change of the plan reopens dead ends, and the next walk that closes them again can be a minute away.
+            if !self.links.is_dead_end() && self.stalls.has_suspect(context) {
+                self.start_walk(context);
+            }
             for link in self.links.dead_ends.clone() {
                 // A loop whose lifts fail has dead ends until its next attempt.
                 let is_retried = self.links.get_state(link).attempted_at.is_some_and(|time| now < time + MAX_WAIT);
@@ -96,7 +108,8 @@ impl Search {
             }
         }
         // A backlog that has never made the node rise has no alternative, and may be a loop that is too long for a lift.
-        if self.links.dead_ends.is_empty() || (context.planner.get_level() == 0 && !has_had_batch(context)) {
+        let is_bare_backlog = context.planner.get_level() == 0 && !has_had_batch(context);
+        if is_bare_backlog || (self.links.dead_ends.is_empty() && !self.stalls.has_suspect(context)) {
             self.stalls.check_at = None;
         } else if self.stalls.check_at.is_none() {
             self.stalls.check_at = Some(now + interval.mul_f64(context.random.random_range(0.5..1.5)));

@@ -149,9 +149,10 @@ fn false_batches_do_not_delay_new_debt_beyond_p5() {
 }
 
 #[test]
-#[should_panic(expected = "bug 5202")]
 fn firm_that_floods_batches_and_drops_idle_checks_does_not_delay_a_small_network() {
-    assert_eq!(run_ring_with_batches(10, true), Amount::ZERO, "bug 5202: the ring still waits after 600 s");
+    for invoice_count in 10..20 {
+        assert_eq!(run_ring_with_batches(invoice_count, true), Amount::ZERO, "invoice_count {invoice_count}");
+    }
 }
 
 #[test]
