@@ -112,7 +112,7 @@ impl Estimator {
 
     /// Returns the estimated median, but at most four times the node's own. A node's first estimate can be one neighbour's false value.
     pub fn find_bounded_median(&self) -> Option<Amount> {
-        let max_median = self.find_own_median()?.shift(2 * Magnitude::DOUBLING as i16);
+        let max_median = self.find_own_median()?.shift(2 * Magnitude::DOUBLING);
         Some(self.get_estimates().median?.min(max_median).get_max_amount())
     }
 
