@@ -20,8 +20,19 @@ One crate, `platform`, has a function for each need, with the systems side by si
 The bundled SQLite syncs with `fsync` on macOS, which stops at the disk's cache, so the ledger sets `fullfsync`. Rust's own syncs do that already.
 
 ## Builds
-No ready standard library of these targets was at hand, so the script builds it from source. The profile `quick` takes 5.5 minutes of CPU
-time for Windows, and the test under Wine 30 s.
+No ready standard library of these targets was at hand, so the script builds it from source. From a cold start, `packaging/check` takes
+11 minutes of CPU time, and took 5.6 minutes on eight busy cores. So it builds without optimization, and leaves out the static programs,
+which take 7 to 8 minutes each.
+
+Two nodes took 100,000 invoices in batches, three times alternately on a busy machine. The builds are of different commits.
+
+| | musl, with Zig's allocator | glibc |
+|---|---|---|
+| CPU time of both (s) | 8.5, 8.7, 10.9 | 9.5, 7.5, 9.9 |
+| Private memory when idle (MB) | 3.5 | 3.2 |
+| Private memory afterwards (MB) | 32, 38, 36 | 9, 11, 10 |
+
+We guess that the static program returns less freed memory. That matters to a host of many firms, and no other allocator was tried.
 
 ## What failed
 - `cargo test` with a standard library from source and `panic = "abort"` links `core` twice. `-Zpanic-abort-tests` ends that.
