@@ -14,6 +14,9 @@ upstream arc sees exactly an honest abort, and the downstream arc an honest comm
 A node with a recovered lift and no record of forwarding it answers Cancel with an abort. For a week after the evidence of a lost disk, it first waits
 until all of its trustlines have caught up, and only unlocks meanwhile.
 
+A node that has lost its upstream edge together with that partner sends Cancel too, so three disk losses in one lift can replace the liar. Seed 3,003,215 of
+`lost_directories_within_a_week` has that, with an old disk that nothing shows.
+
 | Not built | Why not |
 |---|---|
 | Wait after every restart | It would close the undetected old disk. But one absent partner would then keep the amount out of lifts for up to a week after each crash during a lift |

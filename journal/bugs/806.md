@@ -23,4 +23,6 @@ reaches the log's date (`invoice_waits_for_its_due_date_after_two_clocks_that_we
 | The median of the neighbours' clocks bounds new booking times | Third firms could then backdate a trustline, and a node has no such readings just after its start |
 | Both owners confirm the date, in an entry that has it under the follower's code | The right fix, since neither end can backdate alone. It needs a command, and books that date the earlier entries again: notices are numbered by date, and statements and exports select by it. Clock proofs from before the entry must end with it, or a sequencer repeats the jump and collects approval limits |
 
+The campaign meets this bug when both clocks were ahead by about a day: an amount is then still provisional after the cut-off (seeds 78,000,620 and 2,004,584).
+
 **Cost:** With `after_due_date`, invoices that are really due wait too. The side that has set the term can remove it.
