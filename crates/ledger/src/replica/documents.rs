@@ -26,7 +26,7 @@ impl Replica {
         clocks: Clocks,
         effects: &mut dyn Effects,
     ) -> Option<u64> {
-        self.outbox.advance_position(clocks.wall_time);
+        self.outbox.start_submission(clocks.wall_time);
         let invalid_result = submission.document.validate().err().map(Err);
         if let Some(result) = invalid_result.or_else(|| self.find_saved_result(&submission, effects)) {
             self.send_reply(request, result.map_err(SubmitError::from), effects);

@@ -3,6 +3,7 @@
 //! The record is authentic, and has only entries that both ends had. So the result is that of a less old disk.
 
 use super::history::StoredHistory;
+use super::outbox::PendingDocument;
 use super::{Clocks, Phase, Replica};
 use crate::{Effects, Entry, Head, OutboxRecord, Rejection, Side, Signature, SignedHead, StoredEntry};
 
@@ -72,6 +73,10 @@ impl Replica {
         let is_queued =
             matches.any(|(other, pending)| other != position && record.submission.is_repeat_of(pending.get_document()));
         drop(matches);
+        let is_other =
+            |pending: &PendingDocument| pending.get_document().get_key(self.side) != document.get_key(self.side);
+        // Another run has used the position for another document.
+        let position = (position..).find(|&next| !self.outbox.get(next).is_some_and(is_other)).unwrap_or(position);
         if is_queued || self.outbox.get(position).is_some_and(|pending| !pending.requests.is_empty()) {
             return;
         }

@@ -30,6 +30,9 @@ impl PendingDocument {
     }
 }
 
+/// About a second of positions. It is prime, so that runs which start whole seconds apart differ.
+const MAX_SKIPPED_POSITIONS: u64 = 999_983;
+
 /// Pending documents by position. Each is unsent, blocked, or on its way into the log.
 ///
 /// A position is the time of the submission in microseconds, raised as far as needed to keep the order. Documents with
@@ -46,6 +49,7 @@ pub(super) struct Outbox {
     skipped: BTreeSet<u64>,
     blocked: Vec<u64>,
     next_position: u64,
+    has_submissions: bool,
     /// The documents below this position come from the disk.
     restored_end: u64,
     /// Counts the entries that may have made a blocked document valid.
@@ -122,6 +126,16 @@ impl Outbox {
     /// Gives the next document the position of `time`, unless an earlier document has a later one.
     pub fn advance_position(&mut self, time: Time) {
         self.next_position = self.next_position.max(time.0.try_into().unwrap_or(0));
+    }
+
+    /// The same for a submission at `time`. While the clock is behind the outbox, another run from the same disk would
+    /// use the same positions, so the first submission of a run skips a number of them that depends on `time`.
+    pub fn start_submission(&mut self, time: Time) {
+        let is_behind = (time.0 as u64) < self.next_position;
+        if !std::mem::replace(&mut self.has_submissions, true) && is_behind {
+            self.next_position += time.0.unsigned_abs() % MAX_SKIPPED_POSITIONS;
+        }
+        self.advance_position(time);
     }
 
     /// Returns whether the document at `position` comes from the disk.

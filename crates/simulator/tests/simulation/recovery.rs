@@ -357,3 +357,32 @@ fn refusal_reaches_the_holders_without_the_delay_of_other_changes() {
 fn refusal_is_listed_only_once_the_connected_holders_have_it() {
     assert!(!is_refused_invoice_saved_after_loss(Duration::ZERO), "bug 6204: the refused invoice is saved");
 }
+
+/// While the clock is behind the outbox, two runs from one disk continue from the same position.
+#[test]
+fn record_replaces_no_document_that_an_old_disk_has_queued_since() {
+    for is_withdrawn in [false, true] {
+        let mut simulation = build_network(0);
+        let queue_invoice = |simulation: &mut Simulation, number| {
+            assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice(number, CENT)), QUEUED);
+            simulation.run_for(2 * SECOND);
+        };
+        simulation.start_fault(FaultKind::Crash(CUSTOMER, CrashKind::Kill), 10 * MINUTE);
+        queue_invoice(&mut simulation, "first");
+        let backup = simulation.take_backup(OWNER);
+        simulation.start_fault(FaultKind::ClockStep(OWNER, -(HOUR.as_micros() as i64)), Duration::ZERO);
+        simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::Kill), SECOND);
+        simulation.run_for(5 * SECOND);
+        queue_invoice(&mut simulation, "lost run");
+        is_withdrawn.then(|| withdraw_document(&mut simulation, CUSTOMER, "lost run"));
+        simulation.run_for(2 * SECOND);
+        simulation.start_fault(FaultKind::Partition([OWNER].into()), 20 * SECOND);
+        simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::OldDisk(backup)), SECOND);
+        simulation.run_for(5 * SECOND);
+        queue_invoice(&mut simulation, "new run");
+        simulation.run_for(HOUR);
+        let invoices = list_invoices(&simulation, CUSTOMER, OWNER);
+        let has_invoice = |number: &str| invoices.iter().any(|saved| saved == number);
+        assert_eq!(["first", "lost run", "new run"].map(has_invoice), [true, !is_withdrawn, true]);
+    }
+}

@@ -207,7 +207,9 @@ impl LossInjector {
                 .filter(|fault| fault.start < period.end && fault.get_end() + MINUTE > period.start),
         );
         for &StoredLog { owner, holder, head } in stored_logs {
-            if other_faults.iter().all(|fault| !is_separating(fault, owner, holder)) {
+            // A closure between the draw of the loss and its start makes the owner replace that holder.
+            let is_closed = simulation.get_view(owner, holder).is_side_closed();
+            if !is_closed && other_faults.iter().all(|fault| !is_separating(fault, owner, holder)) {
                 ensure!(
                     has_head(simulation, *firms, head),
                     "record: entry {} at holder {holder} of firm {owner} is lost",
