@@ -68,7 +68,7 @@ wait together. The last machine of the first plan has more work, and that of the
 
 ## What they wait for
 
-After the first 20 s the rate falls from 300,000 to under 80,000 messages a second, and to 30,000 in run B, while the median machine is 50 to 70% idle. So the
+After the first 20 s the rate falls from 300,000 to under 80,000 messages a second, and to 30,000 in run B, while the median machine is 44 to 70% idle. So the
 coordination bounds the run, not the machines. Three more runs changed its constants, one run each on the same machines:
 
 | Change | To 90% | Idle |
