@@ -79,13 +79,38 @@ coordination bounds the run, not the machines. Three more runs changed its const
 | Both, and busy hosts end no new walk (`NEW_WALK_DEPTH` 0) | 83% after 96 s | 48% |
 
 I expected too few walks. That was wrong: more walks clear less. In the last run the hub's machine sent a steady 1,200 to 1,600 messages of walks a second from 40 to 70 s
-with a third of its time idle, while the network sent twice as many `busy` messages and finished 30% fewer lifts. That points at the hubs, which pace themselves by
-`FRAMES_PER_WALK` and send walks back, but no run has isolated it. Run B also stood at 88 to 90% from 70 s until a timer released it at 93 s; which timer is not traced.
+with a third of its time idle, while the network sent twice as many `busy` messages and finished 30% fewer lifts.
+
+## The cause: a storm of walks
+
+The simulator reproduces these runs, with the plateau, at a size that fits one machine (8 GB, 5 minutes of CPU):
+
+```sh
+sinbrook simulate workload --seed 1 --firms-per-host 400 --frame-ms 0.1 --wakeup-ms 0.1 --commit-ms 0.4 --sync-ms 1 \
+    --tunnel-ms 0.1 --host-speed-ratio 2 --target-percent 95
+```
+
+With 10,000 firms only some seeds were slow, and exactly those had `batch` messages. One link that comes up late, or one invoice, starts a
+batch with the shortest period. Every node then shortened its interval between walks in proportion, 60-fold, so that a new loop in an idle network would clear
+within seconds. During a backlog, all nodes thus started walks at once. The hubs sent them back, and each node that had started one doubled its interval.
+
+| Who shortens the interval | 40,000 firms: to 90% | Probes per trustline | 10,000 firms and 4 invoices | A burst of 16,000 invoices |
+|---|---|---|---|---|
+| Release 0.4.0, which has no such rule | 36.1 s | 1.5 | | |
+| Every node | 97.7 s | 6.7 | 22.5 s | 19.5 s |
+| No node | | | 19.7 s | 15.6 s |
+| Each node, less so the smaller its share of the whole plan | | | 19.5 s | 18.9 s |
+| **Only nodes whose own debt the batch admits** | **31.7 s** | 1.8 | 19.3 s | 16.7 s |
+| The same, and `FRAMES_PER_WALK` 2 in the pause after a hop | 30.1 s | 2.2 | | |
+| The same, with the lower pacing of the third run above | 33.3 s (no batch occurred) | 1.7 | | |
+
+Each figure is one simulated run. The first two rows ran to 92%, and the others to 95%. Each new loop passes a node with new debt, so the chosen rule
+keeps the quick start. The shorter pause at hubs also cut the aborted lifts from 284 to 49; it is not adopted, because its effect on a hub's invoices is not measured.
 
 ## What stands in the way
 
-1. **Correctable lifts are slower than 0.4.0 at this size,** by 1.5 and 2 times against its one run. On one machine and in the simulator they are not.
-2. Walks wait at hubs and at slow machines while most cores are idle. Removing all idle time would give 26 to 31 s.
+1. The fix of the storm has not run on many machines.
+2. Without idle time, the 22 messages per trustline of a run without the storm would take 20 s.
 3. Below that, only fewer messages help. A message costs about twice as much in the tunnel as in the engine, so the engine's CPU time matters little here.
 4. Connecting takes 1.4 to 2.4 times as long as in 0.4.0. In runs A and B the rest belonged to the machine of a hub with 2,501 trustlines.
 5. The slowest 1% of the invoices spend 223 of their 490 ms at the peer. The target for that percentile is 100 ms.

@@ -274,6 +274,8 @@ impl BatchScheduler {
             context.planner.postpone_deferred_debt();
         } else {
             self.admitted_at = now;
+            context.walk_interval_scale =
+                if context.planner.has_deferred_debt() { self.period.div_duration_f64(MAX_PERIOD) } else { 1.0 };
             context.planner.start_batch(now);
             context.delay_walks(self.period / 4);
         }

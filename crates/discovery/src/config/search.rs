@@ -13,7 +13,7 @@ pub const FINAL_LINK_DELAY_HOPS: u32 = 256;
 pub const OUTAGE_DELAY: Duration = Duration::from_secs(130);
 pub const OUTAGE_INTERVAL: Duration = Duration::from_secs(10);
 /// A node with a plan starts a walk within this time, unless another walk passes. Each of its walks doubles that time,
-/// up to the maximum, until its plan grows. The first time shrinks with the step and the period, down to the second.
+/// up to the maximum, until its plan grows. The first time shrinks with the step and with the period of new debt, down to the second.
 pub const WALK_INTERVAL_HOPS: u32 = 8000;
 pub const MIN_WALK_INTERVAL_HOPS: u32 = 64;
 pub const MAX_WALK_INTERVAL: Duration = Duration::from_secs(120);

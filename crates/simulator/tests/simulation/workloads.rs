@@ -30,6 +30,20 @@ fn workload_with_faults_gives_one_report_on_any_number_of_threads() {
 }
 
 #[test]
+fn one_invoice_during_a_backlog_starts_no_storm_of_walks() {
+    let [quiet_count, busy_count] = [0.0, 1.0].map(|live_rate| {
+        let options = GenerateOptions {
+            live_rate: Some(live_rate),
+            live_seconds: 1,
+            are_amounts_by_size: true,
+            ..build_options(Shape::Hubs, 600)
+        };
+        simulate_workload(&options, 1).traffic.messages_per_trustline["probe"]
+    });
+    assert!(busy_count < 1.25 * quiet_count, "{busy_count} probes per trustline against {quiet_count}");
+}
+
+#[test]
 fn short_faults_during_a_burst_of_a_small_network_keep_p5() {
     for (seed, fault_count) in (1..=100).flat_map(|seed| [(seed, 2), (seed, 4)]) {
         let options = GenerateOptions {
