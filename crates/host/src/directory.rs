@@ -8,7 +8,7 @@ use anyhow::{Context, bail, ensure};
 use serde::de::DeserializeOwned;
 use sinbrook_platform::disk::sync_directory;
 use sinbrook_platform::files::{build_private_options, create_private_directory, read_text_file, write_private_file};
-use sinbrook_platform::hosting::{read_own_program, restrict_to_owner};
+use sinbrook_platform::hosting::{is_own_file, read_own_program, restrict_to_owner};
 use sinbrook_protocol::Digest;
 use sinbrook_store::config::{IDENTITY_FILE_NAME, generate_key_line};
 
@@ -70,6 +70,8 @@ impl HostDirectory {
             bail!("{} has no {SETTINGS_FILE_NAME}; create it with `sinbrook host init`", path.display());
         }
         let settings: HostSettings = read_toml(&settings_path)?;
+        // The host could not read the files that another user, such as root, creates.
+        ensure!(is_own_file(&settings_path)?, "run this command as the owner of {}", settings_path.display());
         settings.validate().with_context(|| settings_path.display().to_string())?;
         Ok(Self { path: path.canonicalize()?, settings })
     }

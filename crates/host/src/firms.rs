@@ -4,10 +4,11 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::net::{SocketAddr, TcpListener};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use sinbrook_platform::files::create_private_directory;
+use sinbrook_platform::process::spawn_cleanup_process;
 use sinbrook_protocol::Signer;
 use sinbrook_store::backup::{Encryption, PendingBackup};
 use sinbrook_store::config::{Config, load_identity};
@@ -177,17 +178,25 @@ fn apply_settings(directory: &HostDirectory, id: &str, settings: &FirmSettings) 
 }
 
 /// Writes a backup of the firm `id`, encrypted with the host's phrase, to the new file `ID.backup` in `output_directory`.
-pub fn back_up_firm(directory: &HostDirectory, id: &str, output_directory: &Path) -> anyhow::Result<PathBuf> {
+pub fn back_up_firm(directory: &HostDirectory, id: &str, output_directory: &Path) -> anyhow::Result<()> {
     let _lock = directory.lock_commands()?;
     write_backup(directory, id, output_directory)
 }
 
-fn write_backup(directory: &HostDirectory, id: &str, output_directory: &Path) -> anyhow::Result<PathBuf> {
+fn write_backup(directory: &HostDirectory, id: &str, output_directory: &Path) -> anyhow::Result<()> {
     validate_id(id)?;
     create_private_directory(output_directory)?;
     let (path, phrase) = (output_directory.join(format!("{id}.backup")), RecoveryPhrase::load(&directory.path)?);
-    PendingBackup::create(&path)?.finish(&directory.get_firm_path(id), Encryption::WithPhrase(phrase))?;
-    Ok(path)
+    write_backup_file(&directory.get_firm_path(id), &path, Encryption::WithPhrase(phrase))
+}
+
+/// The incomplete file is not encrypted yet, so another process deletes it if this one is killed.
+fn write_backup_file(data_directory: &Path, path: &Path, encryption: Encryption) -> anyhow::Result<()> {
+    let backup = PendingBackup::create(path)?;
+    let cleanup_process = spawn_cleanup_process(backup.get_temporary_directory());
+    let result = backup.finish(data_directory, encryption);
+    cleanup_process.and_then(|mut process| process.wait()).ok();
+    Ok(result.map(drop)?)
 }
 
 /// Copies the program of this process into the host directory, and returns its name there.
@@ -229,8 +238,8 @@ pub fn export_firm(
     let lock = directory.lock_commands()?;
     let (settings, data_directory) = (directory.read_firm(id)?, directory.get_firm_path(id));
     ensure!(!path.exists(), "{} exists, and an export never replaces a file", path.display());
-    let export = PendingBackup::create(path)?;
-    let parent = std::path::absolute(path)?.parent().map(Path::canonicalize).transpose()?;
+    let parent =
+        std::path::absolute(path)?.parent().map(Path::canonicalize).transpose().context(path.display().to_string())?;
     ensure!(
         !parent.is_some_and(|path| path.starts_with(&directory.path)),
         "write the export outside the host directory"
@@ -238,7 +247,7 @@ pub fn export_firm(
     apply_settings(directory, id, &FirmSettings { stopped: true, ..settings.clone() })?;
     let write_export = || {
         let phrase = RecoveryPhrase::load(&data_directory)?;
-        export.finish(&data_directory, Encryption::ForMove)?;
+        write_backup_file(&data_directory, path, Encryption::ForMove)?;
         let check =
             restore_backup(path, &lock.staging_path, Some(phrase.clone())).context("the export does not restore");
         // An export that outlives its firm's next start would restore an old ledger as the current one.

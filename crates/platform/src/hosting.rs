@@ -4,7 +4,7 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::net::{
@@ -109,6 +109,11 @@ pub fn terminate_process(id: u32) {
 /// Returns the content of this process's program, even if an upgrade has replaced its file.
 pub fn read_own_program() -> io::Result<Vec<u8>> {
     fs::read("/proc/self/exe")
+}
+
+/// Returns whether `path` belongs to the user of this process.
+pub fn is_own_file(path: &Path) -> io::Result<bool> {
+    Ok(path.metadata()?.uid() == rustix::process::geteuid().as_raw())
 }
 
 /// Lets only the owner of `path` read, write and execute it.

@@ -151,7 +151,7 @@ fn parse_arguments() -> Arguments {
 }
 
 fn main() -> ExitCode {
-    // Building the parser of all commands would leave each hosted firm with a larger heap.
+    // A hosted firm does not build the parser of all commands, which takes 0.8 MB.
     let result = match std::env::var(sinbrook_server::hosted::HOSTING_VARIABLE) {
         Ok(hosting_json) => run::run_hosted_firm(&hosting_json),
         Err(_) => run_command(parse_arguments().command),
