@@ -1,0 +1,64 @@
+# Hosting
+
+An accountant could run 200 nodes only with its own scripts, 400 ports and a proxy. The target was 1,000 firms on two cores in 4 GB, ready
+within 60 s of a reboot, with one port for peers and one HTTPS address, and with no part of the host in clearing.
+
+## One port for peers
+
+| Option | Result |
+|---|---|
+| Route by the TLS server name | Release 0.4.0 dials with an IP address as its server name, so it sends none. The name would also show the firm's key on the wire |
+| The host is a relay | It would copy every byte, so a pause of it would stall all trustlines |
+| **The relay's preamble, then pass the socket** | Works with 0.4.0, which was tried. It costs one more TLS handshake for each connection |
+
+A caller of 0.4.0 takes the host for a relay and reports `single_relay`. A later one offers the protocol `sinbrook/2+host`, and counts the
+connection as direct if the other end selects that.
+
+## One HTTPS address
+
+A path for each firm needs one DNS name and one certificate, but all firms would share an origin: one script injection, or a token in local
+storage, would cross firms. So each firm has a subdomain. The TLS server name selects it, and the host copies bytes without parsing HTTP. It
+offers no HTTP/2, with which a browser sends the requests of two names on one connection. The stream reaches the firm as a passed Unix socket
+with the client's address. With the firm's loopback port, another local program could have taken a stopped firm's passwords.
+
+`rustls-acme` needs `aws-lc-rs`, which the static and Windows builds avoid, and one order for each name would take 20 weeks of Let's Encrypt's
+limit for 1,000 firms. With `instant-acme`, one order has up to 100 names. It has run only against Pebble.
+
+## Start-up and memory
+
+`crates/host/benchmark.py`: 1,000 firms with 7,500 trustlines among them and 30,000 invoices, on two cores of a 32-core VM that other builds
+kept busy. It kills the host, evicts its files from the page cache, starts it, and waits until every trustline is synced.
+
+| Build | All running | All synced | CPU until then | PSS |
+|---|---|---|---|---|
+| Firms dial each other at the host's port | 62 s | 264 s | 508 s | 3.9 GB |
+| They ask the host for a Unix socket, and poll a firm that has not started every 3.5 s; `malloc_trim` every 10 s | 58 s | 73 s | 120 s | 2.5 GB |
+| They do not poll such a firm, which dials them when it starts | 42, 43, 36 s | 55, 53, 50 s | 95, 85, 87 s | 2.5 GB |
+| The same in the static build for musl, at a later commit | 26, 37, 27 s | 32, 44, 36 s | 50, 63, 55 s | 3.2 GB |
+
+- The first row is a congestion collapse. 15,000 dialers retried every second, exhausted the ephemeral ports for one destination, and starved the
+  host's thread, which ran for 8 s and waited for 208 s. It then evicted handshakes that were 2 s old, and their work was lost. I had guessed that
+  keeping the port closed during the start would be enough.
+- In the second row the sockets account for the time and the trim for the memory; they were not run apart. A node with 15 trustlines has about
+  0.9 MB of live allocations in a heap of 3 MB. The static build has no `malloc_trim`.
+- Page tables add 0.11 to 0.13 GB. The kernel's stacks and socket buffers were not measured, and no run had an enforced limit of 4 GB.
+- A start and its first dials take about 25 ms of CPU time, of which the router takes 3 ms, so building it lazily was not worth it.
+- After the start the planners keep both cores busy for two more minutes. Idle, the host and its firms take 5% of one core.
+- Two hosts of 500 firms, with all 7,500 trustlines between them, were synced 39 s after both started, and 28 s after one did.
+
+## Isolation
+
+Control groups or a user for each firm need privileges. Resource limits need none: `RLIMIT_DATA`, and `RLIMIT_FSIZE`, whose failed write a node
+already treats as a full disk. It bounds each file and not their sum. Firms run ten nice levels below the host and without the priority boost, with
+which a flood of one firm's API would have 28 times the weight of another's engine. The host never waits for a firm's channel.
+
+The kernel kills the firms with their host. Letting them run on would keep trustlines up, but a new host would have to adopt processes that it
+cannot wait for. The directory's lock excludes a double in either case.
+
+## Moves and upgrades
+
+An ordinary backup may be old, so its restore waits a day before a final export. An export is written under the directory's lock, and says so in
+one row. Its restore skips restored mode, and writes the new key before the ledger, so no kill leaves a node that runs with the old key. Partners
+must approve the new key, because the old host could sign a replacement too.
+
+A firm runs a copy of the program. With the installed file, the first crash after a package upgrade would convert its ledger without a backup.
