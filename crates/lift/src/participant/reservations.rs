@@ -100,6 +100,10 @@ impl Participant {
             lift.set_edge(direction, link, EdgeStage::Offered);
             self.table.insert(reservation.reserve.lift_id, lift);
         }
+        // The last node must ignore a reveal before this trustline has synced.
+        if let Some(lift) = self.table.modify(reservation.reserve.lift_id) {
+            lift.is_unlocked |= reservation.is_unlocked;
+        }
     }
 
     /// Treats a new reservation of the upstream neighbour as unmatched. It replaces [`Participant::handle_reserved`].

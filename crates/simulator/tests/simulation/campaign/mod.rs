@@ -449,6 +449,11 @@ fn run_small_seed(seed: u64, severity: Severity) {
 }
 
 #[test]
+fn restarted_last_node_does_not_commit_a_lift_that_it_has_unlocked() {
+    run_small_seed(63_002_235, Severity::Overdue);
+}
+
+#[test]
 fn trustline_continues_after_a_copy_of_its_sequencer_has_refused_a_proposal() {
     run_small_seed(78_002_404, Severity::BlockedKeys);
 }
