@@ -126,10 +126,11 @@ impl Estimator {
     }
 
     /// Returns the amount below which a lift is not worth its hops. It is lower where few invoices are on loops, because the
-    /// amounts that wait are then a larger share of what can be cleared.
-    pub fn compute_small_amount(&self) -> Amount {
+    /// amounts that wait are then a larger share of what can be cleared. It also falls with the node's `up_share` of links, because
+    /// what waits at a firm that leaves is lost for the day.
+    pub fn compute_small_amount(&self, up_share: f64) -> Amount {
         let median = self.get_estimates().median.map_or(0.0, |median| median.get_max_amount().0 as f64);
-        let share = SMALL_AMOUNT_SHARES.end * (self.hop_count.value / COSTLY_HOP_COUNT).min(1.0);
+        let share = SMALL_AMOUNT_SHARES.end * (self.hop_count.value / COSTLY_HOP_COUNT).min(1.0) * up_share.powi(2);
         Amount((median * share.max(SMALL_AMOUNT_SHARES.start)) as i64)
     }
 

@@ -31,6 +31,11 @@ impl Planner {
         self.up_count + self.excluded_count >= self.edges.len()
     }
 
+    /// Returns the links that are up, as a share of those that the owner has not excluded.
+    pub fn get_up_share(&self) -> f64 {
+        self.up_count as f64 / self.edges.len().saturating_sub(self.excluded_count).max(self.up_count).max(1) as f64
+    }
+
     /// Returns whether the node has had no link up until just before `now`.
     pub fn is_starting(&self, now: Time) -> bool {
         now < self.started_at + START_DURATION
