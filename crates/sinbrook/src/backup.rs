@@ -84,7 +84,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             let Restoration { config, notes, new_key } =
                 match restore_backup(&arguments.file, &arguments.data_directory, None) {
                     Err(error @ DirectoryError::NeedsPhrase) => {
-                        let phrase = crate::recovery::ask_phrase().context(error)?;
+                        let phrase = crate::phrase::ask_phrase().context(error)?;
                         restore_backup(&arguments.file, &arguments.data_directory, Some(phrase))?
                     }
                     result => result?,
@@ -98,7 +98,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             text += &match new_key {
                 Some(key) => {
                     let phrase = RecoveryPhrase::load(&arguments.data_directory)?.to_string();
-                    describe_move(key) + "\n" + &crate::recovery::format_phrase(&phrase)
+                    describe_move(key) + "\n" + &crate::phrase::format_phrase(&phrase)
                 }
                 None => format!("It fetches everything since the backup from its peers.\n{CONFIRMATION_NOTE}"),
             };

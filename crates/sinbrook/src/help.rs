@@ -4,17 +4,19 @@ use clap::Command;
 use clap::builder::StyledStr;
 
 /// Each heading with the names of its commands.
-const GROUPS: [(&str, &str); 10] = [
-    ("Run a node", "init run page login audit status attention"),
-    ("Connect firms", "invite accept invitations revoke accounts addresses dial connections"),
-    ("Trustlines", "trustlines trustline limit account close reopen write-off"),
-    ("Invoices", "source import exclude invoice credit-note approve dispute release outbox withdraw refusals dismiss"),
-    ("Bank payments", "announce-payment confirm-payment bank-statement posted-through transfers resolve-transfer"),
+const GROUPS: [(&str, &str); 12] = [
+    ("Node", "init run page login audit status attention"),
+    ("Invitations", "invite accept invitations revoke accounts"),
+    ("Trustlines", "trustlines trustline limit account close reopen write-off addresses dial connections"),
+    ("Invoices", "source import exclude invoice credit-note approve dispute release"),
+    ("Payments", "announce-payment confirm-payment bank-statement posted-through transfers resolve-transfer"),
+    ("Outbox", "outbox withdraw refusals dismiss"),
     ("Clearing", "clearing set-off finalize default-set-off consent cleared signed-total add-totals splits"),
-    ("Books", "invoices documents adjustments history holds notices changes statement export exports journal verify"),
-    ("Keys and recovery", "recovery recovery-phrase recover backup restore key block unblock replace-key approve-key"),
+    ("Reports", "invoices documents adjustments history holds notices changes statement export exports journal verify"),
+    ("Keys", "key block unblock replace-key approve-key"),
+    ("Recovery", "recovery recovery-phrase recover backup restore"),
     ("Hosting", "host"),
-    ("Try and test", "demo scenario testnet simulate"),
+    ("Tests", "demo scenario testnet simulate"),
 ];
 
 /// The heading of the commands that no group names.

@@ -19,7 +19,7 @@ use sinbrook_store::phrase::RecoveryPhrase;
 use crate::backup::describe_move;
 use crate::init::FirmArguments;
 use crate::listing::print_table;
-use crate::recovery::ask_phrase;
+use crate::phrase::ask_phrase;
 
 /// Browsers and curl resolve this name and its subdomains to the loopback address.
 const TRIAL_DOMAIN: &str = "sinbrook.localhost";

@@ -105,7 +105,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     println!("  Peers dial  {}", config.advertised_address.as_deref().unwrap_or("nothing: this node dials them"));
     println!("  API         {} (the token is in {})", config.get_api_url(), config::CONFIG_FILE_NAME);
     if !is_recovery {
-        println!("{}", crate::recovery::format_phrase(&RecoveryPhrase::load(&arguments.data_directory)?.to_string()));
+        println!("{}", crate::phrase::format_phrase(&RecoveryPhrase::load(&arguments.data_directory)?.to_string()));
     }
     println!("Start the node with: sinbrook run --data-directory {data_directory}");
     Ok(())

@@ -79,7 +79,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                 "The new key is {}\nGive it to each trading partner in person or by telephone, for `sinbrook \
                  approve-key`.\nconfig.toml has new API tokens, and unused invitations are revoked. Make a new backup.\n{}",
                 new_key.signing_key,
-                crate::recovery::format_phrase(&new_key.recovery_phrase)
+                crate::phrase::format_phrase(&new_key.recovery_phrase)
             );
             action.print_result(&json!(new_key), &text)
         }

@@ -20,6 +20,7 @@ mod log_writer;
 mod logins;
 mod page;
 mod payments;
+mod phrase;
 mod recovery;
 mod report;
 mod run;

@@ -1,10 +1,8 @@
 //! The commands for the recovery record that partners store.
 
-use std::io::{self, IsTerminal, Read};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::{anyhow, ensure};
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 use sinbrook_client::Client;
@@ -15,9 +13,7 @@ use sinbrook_store::config::IDENTITY_FILE_NAME;
 use sinbrook_store::phrase::RecoveryPhrase;
 
 use crate::action::{ActionArguments, block_on};
-
-const PHRASE_VARIABLE: &str = "SINBROOK_RECOVERY_PHRASE";
-const MAX_PHRASE_BYTES: u64 = 4096;
+use crate::phrase::{PHRASE_VARIABLE, ask_phrase, format_phrase};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -113,31 +109,6 @@ fn summarize_recovery(recovery: &Recovery) -> String {
         (RecoveryState::Running, Some(time)) => format!("last stored with a partner at {time:.0}"),
     };
     text + if recovery.needs_phrase { "; write down `sinbrook recovery-phrase`" } else { "" }
-}
-
-/// Returns `phrase` with what its owner must know.
-pub fn format_phrase(phrase: &str) -> String {
-    let rows =
-        Vec::from_iter(phrase.split(' ')).chunks(8).map(|words| words.join(" ")).collect::<Vec<_>>().join("\n  ");
-    format!(
-        "Recovery phrase:\n  {rows}\nWrite it on paper, and keep it away from this computer. A new computer needs it to \
-         recover from a partner or a backup, and whoever has it can act as your firm."
-    )
-}
-
-/// Returns the phrase from the environment or from standard input. An argument would show in the list of processes.
-pub fn ask_phrase() -> anyhow::Result<RecoveryPhrase> {
-    let mut text = std::env::var(PHRASE_VARIABLE).unwrap_or_default();
-    if text.is_empty() && io::stdin().is_terminal() {
-        eprintln!("Type the 24 words of the recovery phrase. An empty line ends the input.");
-        let count_words =
-            |text: &str| text.split_whitespace().filter(|word| word.contains(char::is_alphabetic)).count();
-        while count_words(&text) < 24 && io::stdin().read_line(&mut text)? > 2 {}
-    } else if text.is_empty() {
-        io::stdin().take(MAX_PHRASE_BYTES).read_to_string(&mut text)?;
-    }
-    ensure!(!text.trim().is_empty(), "give the recovery phrase in {PHRASE_VARIABLE} or on standard input");
-    text.parse().map_err(|message: String| anyhow!(message))
 }
 
 fn recover_directory(arguments: RecoverArguments) -> anyhow::Result<()> {

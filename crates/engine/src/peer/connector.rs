@@ -4,7 +4,6 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use futures_util::FutureExt;
-use rustls::AlertDescription;
 use rustls::pki_types::ServerName;
 use sinbrook_platform::descriptors::is_limit_error;
 use sinbrook_platform::scheduling::ThreadPriority;
@@ -15,41 +14,14 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 
-use super::handshake::{HANDSHAKE_TIMEOUT, Stream, read_message, split_stream, write_message};
-use super::keys::Peer;
+use super::endpoint::Endpoint;
+use super::messages::{
+    AdmissionRequest, CALLBACK_TIMEOUT, DialError, ForwardResult, HANDSHAKE_TIMEOUT, Peer, Stream, read_message,
+    split_stream, write_message,
+};
 use super::race::{connect_host, race_attempts};
-use super::relay::{CALLBACK_TIMEOUT, ForwardResult};
-use super::{AdmissionRequest, Endpoint, socket, tls};
+use super::{socket, tls};
 use crate::transport::{DisconnectionCause, ForwardError};
-
-/// Why a dial failed.
-#[derive(Debug, thiserror::Error)]
-#[error("{detail}")]
-pub(super) struct DialError {
-    /// What users see.
-    pub cause: DisconnectionCause,
-    /// What the log shows.
-    pub detail: String,
-}
-
-impl From<DisconnectionCause> for DialError {
-    fn from(cause: DisconnectionCause) -> Self {
-        Self { cause, detail: cause.to_string() }
-    }
-}
-
-impl From<io::Error> for DialError {
-    fn from(error: io::Error) -> Self {
-        let cause = match error.get_ref().and_then(|inner| inner.downcast_ref()) {
-            Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
-                DisconnectionCause::Incompatible
-            }
-            _ if is_limit_error(&error) => DisconnectionCause::FileLimit,
-            _ => DisconnectionCause::Unreachable,
-        };
-        Self { cause, detail: error.to_string() }
-    }
-}
 
 fn convert_relay_error(error: io::Error) -> DialError {
     match is_limit_error(&error) {

@@ -13,9 +13,8 @@ use tokio::sync::Semaphore;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Endpoint;
-use super::connector::DialError;
-use super::relay::CALLBACK_TIMEOUT;
+use super::endpoint::Endpoint;
+use super::messages::{CALLBACK_TIMEOUT, DialError};
 use super::slow_hosts::CONNECT_TIMEOUT;
 use super::socket::is_host_silent;
 use crate::transport::{ConnectionState, DialRequest, DialTarget};

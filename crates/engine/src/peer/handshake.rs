@@ -1,147 +1,30 @@
 //! From a TCP stream to a connection of a trustline.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::Arc;
 
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use sinbrook_platform::descriptors::SocketKind;
 use sinbrook_platform::scheduling::ThreadPriority;
-use sinbrook_protocol::ledger::{Side, SignedHead};
+use sinbrook_protocol::ledger::Side;
 use sinbrook_protocol::node::InstanceId;
-use sinbrook_protocol::{Digest, Identity, LinkId, Node, PublicKey, Signer, Time, TrustlineId, wire};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use sinbrook_protocol::{LinkId, Node, PublicKey, TrustlineId};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::connector::DialError;
-use super::invitations::InvitationTasks;
-use super::keys::{Introduction, Peer};
-use super::{HostConnector, Relay, socket, tls};
-use crate::event_loop::EngineHandle;
-use crate::invitation::Invitations;
-use crate::listener::{accept_connections, admit_connections};
-use crate::transport::{
-    Connection, ConnectionPath, DialTarget, DisconnectionCause, LENGTH_BYTES, PeerTable, decode_length, encode_message,
+use super::endpoint::Endpoint;
+use super::messages::{
+    AdmissionRequest, AdmissionResult, DialError, HANDSHAKE_TIMEOUT, KEY_REFUSAL, Peer, Stream, read_message,
+    split_stream, write_message,
 };
+use super::{socket, tls};
+use crate::listener::{accept_connections, admit_connections};
+use crate::transport::{Connection, ConnectionPath, DialTarget, DisconnectionCause};
 
-/// Bounds each round trip of a dialing node, and the whole handshake of a stranger at a listener.
-pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_INBOUND_HANDSHAKES: usize = 256;
-const MAX_HANDSHAKE_MESSAGE_BYTES: usize = 4096;
-/// The refusal of a key that is blocked or not approved. The dialing node recognizes it.
-pub(super) const KEY_REFUSAL: &str =
-    "it has blocked the key of this node, or must approve it with `sinbrook approve-key`";
-
-pub(super) type Stream = TlsStream<TcpStream>;
-
-/// Why the dialing node may connect.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum AdmissionRequest {
-    /// The two keys have a trustline.
-    Trustline {
-        /// The listener's own signature on that trustline, which convinces it if its disk has lost the trustline.
-        credential: Option<SignedHead>,
-        /// The dialing process.
-        instance: InstanceId,
-    },
-    /// The dialing process has the listener's key, and asks whether the listener is another process.
-    OwnAddress(InstanceId),
-    /// The dialing node accepts an invitation of the listener.
-    Acceptance {
-        /// Shows that it has the invitation.
-        proof: Digest,
-    },
-    /// The dialing node asks whether the listener has accepted its invitation.
-    Offer {
-        /// The invitation.
-        id: String,
-    },
-    /// The dialing node asks the listener to relay.
-    Forward {
-        /// The listener's partner to which it must forward.
-        target_key: PublicKey,
-    },
-    /// The dialing node answers a call of the listener, which is its relay.
-    Callback {
-        /// The call.
-        call_id: u64,
-    },
-    /// The dialing process has the key of one of the listener's partners, and asks for that firm's locator.
-    Locator,
-}
-
-/// The listener's answer to an [`AdmissionRequest`]. An error is the cause of a refusal.
-pub(super) type AdmissionResult = Result<(), String>;
-
-/// This node's end of all handshakes.
-pub struct Endpoint {
-    pub(super) engine: EngineHandle,
-    /// Admits firms that have no trustline yet.
-    pub invitations: Invitations,
-    /// The addresses and the connection state of every peer.
-    pub peers: Arc<PeerTable>,
-    /// `None` unless this node relays for its partners.
-    pub relay: Option<Relay>,
-    /// Set if this node is hosted.
-    pub host_connector: OnceLock<HostConnector>,
-    /// When a second process with this node's key last dialed it.
-    pub duplicate_detected_at: watch::Sender<Option<Time>>,
-    /// The last unapproved key with which a node has claimed to be each partner, by the first key of that partner.
-    pub unapproved_keys: watch::Sender<BTreeMap<PublicKey, PublicKey>>,
-    own_key: PublicKey,
-    signing_key: PublicKey,
-    pub(super) invitation_tasks: InvitationTasks,
-    pub(super) introduction: Introduction,
-    pub(super) connector: TlsConnector,
-    /// Calls a relay, which needs no introduction and may be of an earlier release.
-    pub(super) relay_connector: TlsConnector,
-    acceptor: TlsAcceptor,
-    is_isolated: watch::Sender<bool>,
-}
 
 impl Endpoint {
-    /// Returns an endpoint that proves `identity`, and hands admitted connections to `engine`.
-    pub fn new(identity: &Identity, engine: EngineHandle, invitations: Invitations, relay: Option<Relay>) -> Self {
-        let (client_config, server_config) = tls::build_configs(identity);
-        let mut relay_config = client_config.clone();
-        relay_config.alpn_protocols = tls::list_protocols(false);
-        relay_config.alpn_protocols.push(tls::HOST_PROTOCOL.into());
-        Self {
-            engine,
-            peers: invitations.peers.clone(),
-            invitations,
-            relay,
-            host_connector: OnceLock::new(),
-            duplicate_detected_at: watch::Sender::new(None),
-            unapproved_keys: watch::Sender::default(),
-            own_key: identity.get_public_key(),
-            signing_key: identity.get_signing_key(),
-            invitation_tasks: InvitationTasks::default(),
-            introduction: Introduction::new(identity),
-            relay_connector: Arc::new(relay_config).into(),
-            connector: Arc::new(client_config).into(),
-            acceptor: Arc::new(server_config).into(),
-            is_isolated: watch::Sender::new(false),
-        }
-    }
-
-    /// Stops or resumes all traffic with peers, as if the network were cut.
-    pub fn set_isolated(&self, is_isolated: bool) {
-        self.is_isolated.send_replace(is_isolated);
-        self.engine.set_isolated(is_isolated);
-        tracing::info!(is_isolated, "the supervisor switched the network");
-    }
-
-    pub(super) async fn wait_until_reachable(&self) {
-        self.is_isolated.subscribe().wait_for(|is_isolated| !is_isolated).await.ok();
-    }
-
     /// Makes one attempt to connect `link`.
     pub(super) async fn dial_link(&self, link: LinkId, target: DialTarget) -> Result<(), DialError> {
         let (mut stream, peer, address) = self.connect_any(&target.addresses, target.peer_key).await?;
@@ -307,35 +190,4 @@ impl Endpoint {
         );
         Ok(())
     }
-}
-
-/// Returns the socket and the TLS state of `stream`.
-pub(super) fn split_stream(stream: Stream) -> (TcpStream, rustls::Connection) {
-    match stream {
-        TlsStream::Client(stream) => into_parts(stream.into_inner()),
-        TlsStream::Server(stream) => into_parts(stream.into_inner()),
-    }
-}
-
-fn into_parts((socket, tls): (TcpStream, impl Into<rustls::Connection>)) -> (TcpStream, rustls::Connection) {
-    (socket, tls.into())
-}
-
-pub(super) async fn write_message(stream: &mut Stream, message: &impl Serialize) -> io::Result<()> {
-    let mut buffer = Vec::new();
-    encode_message(message, &mut buffer);
-    stream.write_all(&buffer).await?;
-    stream.flush().await
-}
-
-pub(super) async fn read_message<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
-    read_bounded_message(stream, MAX_HANDSHAKE_MESSAGE_BYTES).await
-}
-
-pub(super) async fn read_bounded_message<T: DeserializeOwned>(stream: &mut Stream, max_bytes: usize) -> io::Result<T> {
-    let mut prefix = [0; LENGTH_BYTES];
-    stream.read_exact(&mut prefix).await?;
-    let mut body = vec![0; decode_length(prefix, max_bytes)?];
-    stream.read_exact(&mut body).await?;
-    wire::decode(&body).map_err(io::Error::other)
 }

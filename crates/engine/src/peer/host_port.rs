@@ -13,9 +13,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
-use super::handshake::{HANDSHAKE_TIMEOUT, Stream, read_message, write_message};
-use super::relay::ForwardResult;
-use super::{AdmissionRequest, configure_stream, tls};
+use super::messages::{AdmissionRequest, ForwardResult, HANDSHAKE_TIMEOUT, Stream, read_message, write_message};
+use super::{configure_stream, tls};
 use crate::listener::accept_connections;
 use crate::transport::ForwardError;
 

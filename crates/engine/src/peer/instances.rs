@@ -11,8 +11,8 @@ use sinbrook_protocol::{LinkId, Node};
 use tokio::io::Interest;
 use tokio::time::{sleep, timeout};
 
-use super::handshake::{HANDSHAKE_TIMEOUT, Stream, read_message, write_message};
-use super::{AdmissionRequest, Endpoint};
+use super::endpoint::Endpoint;
+use super::messages::{AdmissionRequest, HANDSHAKE_TIMEOUT, Stream, read_message, write_message};
 
 /// How often a handshake asks whether the connected instance has answered its challenge, or is gone.
 const CHALLENGE_POLL_INTERVAL: Duration = Duration::from_millis(50);

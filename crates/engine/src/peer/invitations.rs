@@ -6,24 +6,22 @@
 //! | invited firm: [`AdmissionRequest::Acceptance`] with the proof | invited firm: the proof, or none |
 //! | inviter: the result | inviter: the result |
 
-use std::collections::BTreeSet;
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
 use sinbrook_formats::calendar::read_wall_clock;
-use sinbrook_platform::descriptors::get_file_limit;
 use sinbrook_protocol::node::KeyStatus;
 use sinbrook_protocol::{Digest, Node, PublicKey, TrustlineId};
 use sinbrook_store::local_settings::{Invitation, InvitationRecord, InvitationState, LocalSettings, get_invitation_id};
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::connector::DialError;
 use super::dialer::add_jitter;
-use super::handshake::{AdmissionResult, HANDSHAKE_TIMEOUT, KEY_REFUSAL, Stream, read_message, write_message};
-use super::keys::Peer;
-use super::{AdmissionRequest, Endpoint};
+use super::endpoint::Endpoint;
+use super::messages::{
+    AdmissionRequest, AdmissionResult, DialError, HANDSHAKE_TIMEOUT, KEY_REFUSAL, Peer, Stream, read_message,
+    write_message,
+};
 use crate::invitation::{InvitationError, REVOKED_REFUSAL};
 use crate::transport::DisconnectionCause;
 
@@ -31,30 +29,9 @@ const MIN_OFFER_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_OFFER_INTERVAL: Duration = Duration::from_secs(45);
 /// The interval between offers is the time since the first one divided by this.
 const OFFER_AGE_DIVISOR: u32 = 5;
-/// Each attempt holds a socket, so this is lowered to an eighth of the limit of open files.
-const MAX_ACTIVE_ATTEMPTS: u64 = 256;
 
 /// The only refusal after which a waiting acceptance continues to wait.
 const DISK_REFUSAL: &str = "its node cannot write to its disk";
-
-/// The tasks that repeat an offer or an acceptance.
-pub(super) struct InvitationTasks {
-    invitation_ids: Mutex<BTreeSet<String>>,
-    attempt_permits: Semaphore,
-}
-
-impl Default for InvitationTasks {
-    fn default() -> Self {
-        let permit_count = (get_file_limit() / 8).min(MAX_ACTIVE_ATTEMPTS) as usize;
-        Self { invitation_ids: Mutex::default(), attempt_permits: Semaphore::new(permit_count) }
-    }
-}
-
-impl InvitationTasks {
-    fn lock_ids(&self) -> MutexGuard<'_, BTreeSet<String>> {
-        self.invitation_ids.lock().expect("no holder of the lock panics")
-    }
-}
 
 /// An acceptance that the inviter has not answered.
 struct AcceptanceFailure {

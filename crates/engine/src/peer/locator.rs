@@ -13,10 +13,12 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
-use super::handshake::{HANDSHAKE_TIMEOUT, Stream, read_bounded_message, read_message, split_stream, write_message};
-use super::keys::Introduction;
-use super::relay::ForwardResult;
-use super::{AdmissionRequest, tls};
+use super::introduction::Introduction;
+use super::messages::{
+    AdmissionRequest, ForwardResult, HANDSHAKE_TIMEOUT, Stream, read_bounded_message, read_message, split_stream,
+    write_message,
+};
+use super::tls;
 use crate::transport::DisconnectionCause;
 
 /// Returns the first key of the node at `address`, and the sealed locator that it has for `identity`.

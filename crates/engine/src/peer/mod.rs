@@ -13,15 +13,19 @@
 
 mod connector;
 mod dialer;
+mod endpoint;
 mod handshake;
 mod host_port;
 mod instances;
+mod introduction;
 mod invitations;
 mod keys;
 mod locator;
+mod messages;
 mod quota;
 mod race;
 mod relay;
+mod relay_calls;
 mod slow_hosts;
 mod socket;
 #[cfg(test)]
@@ -29,9 +33,8 @@ mod tests;
 mod tls;
 
 pub use dialer::run_dialer;
-use handshake::AdmissionRequest;
-pub use handshake::Endpoint;
+pub use endpoint::Endpoint;
 pub use host_port::{HostConnector, accept_hosted_calls};
 pub use locator::fetch_locator;
-pub use relay::Relay;
+pub use relay_calls::Relay;
 pub use socket::{bind_listener, configure_stream};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use sinbrook_protocol::PublicKey;
 use tokio::time::Instant;
 
-use super::handshake::HANDSHAKE_TIMEOUT;
+use super::messages::HANDSHAKE_TIMEOUT;
 
 /// Each session shows the relay one trustline, so this bounds its view of the graph.
 const MAX_SESSIONS: usize = 3000;

@@ -13,7 +13,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tokio::time::timeout;
 
-use super::connector::DialError;
+use super::messages::DialError;
 use super::socket::resolve_address;
 use crate::transport::DisconnectionCause;
 

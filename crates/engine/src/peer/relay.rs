@@ -9,42 +9,28 @@
 //! A relay that stops would cut several links of one loop at once. So it first *drains*: each partner lets the lifts on
 //! its sessions finish, and closes them.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
-use sinbrook_platform::descriptors::{SocketKind, check_descriptor};
 use sinbrook_protocol::PublicKey;
 use sinbrook_store::local_settings::LocalSettings;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
-use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::connector::DialError;
-use super::handshake::{Stream, split_stream, write_message};
-use super::keys::Peer;
-use super::quota::Quotas;
-use super::{AdmissionRequest, Endpoint};
-use crate::transport::{Call, ConnectionPath, DisconnectionCause, ForwardError, MAX_WAITING_CALLS};
+use super::endpoint::Endpoint;
+use super::messages::{AdmissionRequest, CALLBACK_TIMEOUT, DialError, Stream, split_stream, write_message};
+use super::relay_calls::{ACCEPTS_FLAG, Callback, Relay, UNKNOWN_CALLER_FLAG};
+use crate::transport::{Call, ConnectionPath, DisconnectionCause, ForwardError};
 
-/// How long a caller waits for the partner's callback.
-pub(super) const CALLBACK_TIMEOUT: Duration = Duration::from_secs(5);
-/// Set in the id of each call, which tells the partner that the relay knows [`UNKNOWN_CALLER_FLAG`].
-const ACCEPTS_FLAG: u64 = 1 << 63;
-/// Set in the id of a callback if the caller has no trustline with the partner. An earlier release repeats the id.
-const UNKNOWN_CALLER_FLAG: u64 = 1 << 62;
 const COPY_BUFFER_BYTES: usize = 16 << 10;
 /// The longest drain. It exceeds the reveal timeout and the unlock delay of a lift of 12 hops.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(15);
 /// The notice is repeated for the sessions that were in their handshake.
 const DRAIN_NOTICE_INTERVAL: Duration = Duration::from_secs(2);
-
-/// The relay's answer to [`AdmissionRequest::Forward`].
-pub(super) type ForwardResult = Result<(), ForwardError>;
 
 impl From<ForwardError> for DisconnectionCause {
     fn from(error: ForwardError) -> Self {
@@ -54,74 +40,6 @@ impl From<ForwardError> for DisconnectionCause {
             ForwardError::QuotaExceeded => Self::RelayFull,
             ForwardError::NoCallback => Self::PeerUnresponsive,
         }
-    }
-}
-
-/// A partner's answer to a call.
-struct Callback {
-    socket: TcpStream,
-    /// The key that the partner has proved.
-    signing_key: PublicKey,
-    is_caller_unknown: bool,
-}
-
-#[derive(Default)]
-struct RelayState {
-    next_call_id: u64,
-    /// Where each callback's socket goes, by the call's id and the only key that may answer it.
-    waiting_calls: BTreeMap<(u64, PublicKey), oneshot::Sender<Callback>>,
-    quotas: Quotas,
-    is_draining: bool,
-}
-
-/// The calls and sessions of a node that relays.
-#[derive(Default)]
-pub struct Relay {
-    state: Mutex<RelayState>,
-    last_session_end: Notify,
-}
-
-impl Relay {
-    /// Returns the number of connections that the relay carries.
-    pub fn get_session_count(&self) -> usize {
-        self.lock_state().quotas.get_session_count()
-    }
-
-    /// Passes the socket of `stream` to the call `call_id`, if that waits for `partner`.
-    pub(super) fn accept_callback(&self, stream: Stream, partner: Peer, call_id: u64) {
-        if let Some(sender) =
-            self.lock_state().waiting_calls.remove(&(call_id & !UNKNOWN_CALLER_FLAG, partner.first_key))
-        {
-            let (socket, is_caller_unknown) = (split_stream(stream).0, call_id & UNKNOWN_CALLER_FLAG != 0);
-            sender.send(Callback { socket, signing_key: partner.signing_key, is_caller_unknown }).ok();
-        }
-    }
-
-    /// Returns the id of a new call to `target_key`, and the receiver of its callback.
-    fn add_call(
-        &self,
-        caller_socket: &TcpStream,
-        target_key: PublicKey,
-    ) -> Result<(u64, oneshot::Receiver<Callback>), ForwardError> {
-        let state = &mut *self.lock_state();
-        if state.is_draining {
-            return Err(ForwardError::Disabled);
-        }
-        if !state.quotas.has_capacity(target_key) || check_descriptor(caller_socket, SocketKind::Relayed).is_err() {
-            return Err(ForwardError::QuotaExceeded);
-        }
-        if state.waiting_calls.len() == MAX_WAITING_CALLS {
-            state.waiting_calls.pop_first();
-        }
-        let (sender, receiver) = oneshot::channel();
-        state.next_call_id += 1;
-        let id = state.next_call_id | ACCEPTS_FLAG;
-        state.waiting_calls.insert((id, target_key), sender);
-        Ok((id, receiver))
-    }
-
-    fn lock_state(&self) -> MutexGuard<'_, RelayState> {
-        self.state.lock().expect("no holder of the lock panics")
     }
 }
 

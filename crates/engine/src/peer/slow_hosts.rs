@@ -14,7 +14,7 @@ use sinbrook_platform::descriptors::get_file_limit;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::handshake::HANDSHAKE_TIMEOUT;
+use super::messages::HANDSHAKE_TIMEOUT;
 
 /// Shorter than the kernel's later SYN retransmissions, so that a healed network is noticed soon.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
