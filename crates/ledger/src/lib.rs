@@ -17,6 +17,7 @@ mod old_records;
 mod party;
 mod replica;
 mod reservation;
+mod schema;
 mod side;
 mod state;
 mod statement;

@@ -16,7 +16,6 @@ pub struct DebtPart {
     #[schema(value_type = Option<String>, required)]
     pub cause: Option<Cause>,
     /// The part.
-    #[schema(value_type = String)]
     pub amount: Amount,
     /// The cause in a few words.
     pub description: String,
@@ -29,41 +28,32 @@ pub struct DebtAccount {
     #[schema(value_type = String)]
     pub source: Source,
     /// The day up to which the source has all payments, credit notes and cancellations.
-    #[schema(value_type = Option<String>, format = Date)]
     pub posted_through: Option<civil::Date>,
     /// From this day on nothing is clearable, unless a later day is posted.
-    #[schema(value_type = Option<String>, format = Date)]
     pub expires_on: Option<civil::Date>,
     /// The creditor's last statement of open amounts, with the source `books`.
     pub creditor_statement: Option<StatementSummary>,
     /// The debtor's last one.
     pub debtor_statement: Option<StatementSummary>,
     /// The balance, if it is owed in this direction, and else zero.
-    #[schema(value_type = String)]
     pub debt: Amount,
     /// What a new lift may cancel.
-    #[schema(value_type = String)]
     pub clearable: Amount,
     /// Why the rest is not clearable. A part with several causes counts under the first.
     pub causes: Vec<DebtPart>,
     /// What the debtor has paid beyond its invoices, or on account.
-    #[schema(value_type = String)]
     #[serde(deserialize_with = "Amount::deserialize_total")]
     pub overpayment: Amount,
     /// Money that is reported, and that the source does not have yet.
-    #[schema(value_type = String)]
     #[serde(deserialize_with = "Amount::deserialize_total")]
     pub pending_credit: Amount,
     /// What the debtor owes beyond the limit. The balance gets it once there is room.
-    #[schema(value_type = String)]
     #[serde(deserialize_with = "Amount::deserialize_total")]
     pub over_limit: Amount,
     /// What final set-offs have paid of the invoices.
-    #[schema(value_type = String)]
     #[serde(deserialize_with = "Amount::deserialize_total")]
     pub set_off: Amount,
     /// The part of `set_off` that is known to have fallen on invoices which a transfer or a credit note had paid.
-    #[schema(value_type = String)]
     #[serde(deserialize_with = "Amount::deserialize_total")]
     pub paid_twice: Amount,
 }
@@ -72,14 +62,12 @@ pub struct DebtAccount {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct StatementSummary {
     /// It has all payments, credit notes and cancellations up to this day.
-    #[schema(value_type = String, format = Date)]
     pub posted_through: civil::Date,
     /// It has exactly the set-offs of the entries up to this sequence number.
     pub set_offs_through: u64,
     /// For this firm's own statement, the first of its exports that has all of those set-offs.
     pub export_number: Option<u32>,
     /// The debtor pays nothing by transfer before this day.
-    #[schema(value_type = Option<String>, format = Date)]
     pub next_payment_run: Option<civil::Date>,
 }
 

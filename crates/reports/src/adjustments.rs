@@ -17,7 +17,6 @@ pub struct ListedAdjustment {
     #[serde(flatten)]
     document: ListedDocument,
     /// What is open afterwards. It is negative for a credit.
-    #[schema(value_type = String)]
     remainder: Amount,
 }
 

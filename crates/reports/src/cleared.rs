@@ -49,24 +49,19 @@ pub enum Interval {
 #[derive(Clone, Copy, Default, Serialize, ToSchema)]
 pub(super) struct ClearedAmounts {
     /// The peers' debt to this firm that lifts cancelled.
-    #[schema(value_type = String)]
     pub receivable: Amount,
     /// This firm's debt that lifts cancelled, which is the credit that they freed.
-    #[schema(value_type = String)]
     pub payable: Amount,
     /// What bilateral set-offs paid in each direction.
-    #[schema(value_type = String)]
     pub bilateral: Amount,
 }
 
 #[derive(Serialize, ToSchema)]
 struct ClearedInterval {
-    #[schema(value_type = String, format = DateTime)]
     start: Timestamp,
     #[serde(flatten)]
     amounts: ClearedAmounts,
     /// The debt to this firm that set-offs paid: `receivable` plus `bilateral`.
-    #[schema(value_type = String)]
     cleared: Amount,
 }
 
@@ -78,10 +73,8 @@ pub struct ClearedPage {
     /// The sums over the whole period.
     total: ClearedAmounts,
     /// The debt to this firm that set-offs paid in the whole period. Each debt counts once, at its creditor.
-    #[schema(value_type = String)]
     pub cleared: Amount,
     /// This firm's own debt that set-offs paid in the whole period.
-    #[schema(value_type = String)]
     credit_freed: Amount,
 }
 

@@ -10,7 +10,6 @@ pub struct ConnectionStatus {
     /// The kind of connection.
     pub state: ConnectionState,
     /// When the connection started or ended. The end survives a restart of this node.
-    #[schema(value_type = String, format = DateTime)]
     pub since: Timestamp,
     /// The `host:port` of the relay, if the state is `relayed`.
     pub relay_address: Option<String>,

@@ -22,13 +22,10 @@ pub struct LogEntry {
     /// Its position in the log, from 1.
     pub sequence: u64,
     /// The chain hash up to and including it.
-    #[schema(value_type = String)]
     pub hash: Digest,
     /// The booking time.
-    #[schema(value_type = String, format = DateTime)]
     pub booked_at: jiff::Timestamp,
     /// The key of the firm that made it, whose name is in `creditor`, `debtor` or `issuer`.
-    #[schema(value_type = String)]
     pub issuer_key: PublicKey,
     /// Present if a hold waited in an outbox, so that the set-offs after this entry were left to a later one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -58,36 +55,29 @@ pub enum EntryContent {
     },
     Invoice {
         number: String,
-        #[schema(value_type = String)]
         amount: Amount,
         creditor: String,
-        #[schema(value_type = Option<String>, format = Date)]
         issue_date: Option<jiff::civil::Date>,
-        #[schema(value_type = Option<String>, format = Date)]
         due_date: Option<jiff::civil::Date>,
         /// It exceeded the debtor's daily approval limit when it was booked.
         held: bool,
     },
     CreditNote {
         number: String,
-        #[schema(value_type = String)]
         amount: Amount,
         creditor: String,
         invoice: Option<String>,
     },
     Payment {
         number: String,
-        #[schema(value_type = String)]
         amount: Amount,
         creditor: String,
         invoices: Vec<String>,
         announcement: Option<String>,
-        #[schema(value_type = Option<String>, format = Date)]
         value_date: Option<jiff::civil::Date>,
     },
     Hold {
         number: String,
-        #[schema(value_type = String)]
         amount: Amount,
         issuer: String,
         debtor: String,
@@ -104,9 +94,7 @@ pub enum EntryContent {
         issuer: String,
     },
     Reserve {
-        #[schema(value_type = String)]
         lift_id: LiftId,
-        #[schema(value_type = String)]
         amount: Amount,
         /// The firm that is owed on this edge, in either direction.
         creditor: String,
@@ -116,7 +104,6 @@ pub enum EntryContent {
         direction: Direction,
     },
     Settle {
-        #[schema(value_type = String)]
         lift_id: LiftId,
         outcome: SettleOutcome,
     },
@@ -127,7 +114,6 @@ pub enum EntryContent {
     ReplaceKey {
         /// The firm whose key is replaced.
         firm: String,
-        #[schema(value_type = String)]
         signing_key: PublicKey,
     },
     SetOff {
@@ -135,7 +121,6 @@ pub enum EntryContent {
         through_sequence: u64,
     },
     Unlock {
-        #[schema(value_type = String)]
         lift_id: LiftId,
     },
     Finalize {
@@ -145,37 +130,30 @@ pub enum EntryContent {
         creditor: String,
         #[schema(value_type = String)]
         source: Source,
-        #[schema(value_type = Option<String>, format = Date)]
         posted_through: Option<jiff::civil::Date>,
     },
     PostedThrough {
         creditor: String,
-        #[schema(value_type = String, format = Date)]
         posted_through: jiff::civil::Date,
     },
     /// One part of a statement of open amounts. The feed has its adjustments.
     Statement {
         issuer: String,
         creditor: String,
-        #[schema(value_type = String, format = Date)]
         posted_through: jiff::civil::Date,
         set_offs_through: u64,
         /// The sum of the open amounts of all parts.
-        #[schema(value_type = String)]
         #[serde(deserialize_with = "Amount::deserialize_total")]
         amount: Amount,
-        #[schema(value_type = String)]
         credit: Amount,
         row_count: u32,
         is_last_part: bool,
     },
     PendingCredit {
         number: String,
-        #[schema(value_type = String)]
         amount: Amount,
         issuer: String,
         creditor: String,
-        #[schema(value_type = String, format = Date)]
         day: jiff::civil::Date,
         invoices: Vec<String>,
         #[schema(value_type = String)]
@@ -189,7 +167,6 @@ pub enum EntryContent {
         issuer: String,
         creditor: String,
         invoice: String,
-        #[schema(value_type = String)]
         amount: Amount,
     },
     Exclusion {
@@ -202,7 +179,6 @@ pub enum EntryContent {
     IncreaseApproval {
         debtor: String,
         invoice: String,
-        #[schema(value_type = String)]
         amount: Amount,
     },
 }

@@ -15,11 +15,9 @@ pub(super) struct Firm {
     /// The name that it gave. It is empty until it has opened its side.
     pub name: String,
     /// The key with which it has signed the log.
-    #[schema(value_type = String)]
     pub public_key: PublicKey,
     /// The key with which it opened the trustline, if it has replaced that. Only the two current keys vouch for it.
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>)]
     pub first_key: Option<PublicKey>,
     /// Its number in a company or tax register.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -18,16 +18,13 @@ use super::{Cursor, Page, ReportError, Snapshot};
 pub struct HistoryEvent {
     /// The entry that caused it. For the set-offs of a day it is the last one.
     sequence: u64,
-    #[schema(value_type = String, format = DateTime)]
     booked_at: Timestamp,
     kind: HistoryEventKind,
     /// The number of the document itself in the first event, and then that of the other document or of the notice.
     number: String,
     /// What was booked, applied, held, released or approved. An adjustment is signed.
-    #[schema(value_type = String)]
     amount: Amount,
     /// What is open of the document afterwards. Null if the event does not change that.
-    #[schema(value_type = Option<String>)]
     remainder: Option<Amount>,
     /// For a hold or a release, `payment` if that is of an announcement, and else `dispute`.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -24,7 +24,6 @@ use super::{Page, PeerReference, ReportError, Search};
 #[into_params(parameter_in = Query)]
 pub struct Filter {
     /// Only this trustline.
-    #[param(value_type = Option<String>)]
     pub trustline_id: Option<TrustlineId>,
     /// Only the peers' debts, or only this firm's.
     #[param(inline)]
@@ -91,9 +90,7 @@ pub(super) struct ListedDocument {
     direction: Direction,
     sequence: u64,
     number: String,
-    #[schema(value_type = String, format = DateTime)]
     booked_at: Timestamp,
-    #[schema(value_type = String)]
     amount: Amount,
 }
 
@@ -102,18 +99,13 @@ pub(super) struct ListedDocument {
 pub struct ListedInvoice {
     #[serde(flatten)]
     document: ListedDocument,
-    #[schema(value_type = Option<String>, format = Date)]
     issue_date: Option<civil::Date>,
-    #[schema(value_type = Option<String>, format = Date)]
     due_date: Option<civil::Date>,
     /// What no set-off, payment or credit note has paid.
-    #[schema(value_type = String)]
     remainder: Amount,
     /// The part of the remainder that is held or awaits approval.
-    #[schema(value_type = String)]
     held_amount: Amount,
     /// The part of the remainder that provisional set-offs would pay if they became final now. Do not pay it by transfer.
-    #[schema(value_type = String)]
     provisional: Amount,
     /// The further parts of the remainder that no set-off may pay, apart from set-off terms. A late invoice that a credit
     /// note has closed stays `excluded`, because that amount of the other invoices waits for its release.
@@ -128,10 +120,8 @@ pub struct ListedCredit {
     document: ListedDocument,
     kind: CreditKind,
     /// The issue date of a credit note, or the value date of a payment.
-    #[schema(value_type = Option<String>, format = Date)]
     date: Option<civil::Date>,
     /// The part that has paid no invoice yet.
-    #[schema(value_type = String)]
     unapplied: Amount,
 }
 
@@ -148,7 +138,6 @@ pub struct ListedHold {
     /// The numbers of the invoices that it still covers. `amount` is the sum of what it covers of them.
     invoices: Vec<String>,
     /// What it covered at first. For an announcement that is the amount of the transfer.
-    #[schema(value_type = String)]
     original_amount: Amount,
 }
 

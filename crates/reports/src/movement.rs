@@ -39,27 +39,20 @@ pub(super) struct Movement {
     /// The number of the document or of the adjusted invoice, or the lift's id, which the lift's two edges share. A set-off
     /// that was provisional has the number of its notice. It is empty for a bilateral set-off.
     pub reference: String,
-    #[schema(value_type = String)]
     pub trustline_id: TrustlineId,
     pub sequence: u64,
-    #[schema(value_type = String, format = DateTime)]
     pub booked_at: Timestamp,
     /// The name that the creditor had at this entry.
     pub creditor: String,
     pub debtor: String,
-    #[schema(value_type = String)]
     pub creditor_key: PublicKey,
-    #[schema(value_type = String)]
     pub debtor_key: PublicKey,
-    #[schema(value_type = String)]
     pub amount: Amount,
     /// What the counterparty owes the party afterwards, in a counterparty statement.
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>)]
     pub balance: Option<Amount>,
     pub allocations: Vec<Allocation>,
     /// The part of a credit that paid nothing and carries forward.
-    #[schema(value_type = String)]
     pub unapplied: Amount,
     /// The number of the notice that has a set-off.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -69,7 +62,6 @@ pub(super) struct Movement {
     pub was_provisional: bool,
     /// What is open of an adjusted invoice afterwards. It is negative for a credit.
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>)]
     pub remainder: Option<Amount>,
     #[serde(skip)]
     pub direction: Direction,
@@ -90,12 +82,9 @@ pub(super) struct Allocation {
 #[derive(Clone, Copy, Debug, Serialize, ToSchema)]
 pub(super) struct AppliedAmounts {
     /// The document's full amount.
-    #[schema(value_type = String)]
     pub amount: Amount,
-    #[schema(value_type = String)]
     pub applied: Amount,
     /// What is open of the document afterwards.
-    #[schema(value_type = String)]
     pub remainder: Amount,
 }
 

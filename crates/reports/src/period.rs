@@ -16,13 +16,9 @@ pub(super) const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 #[into_params(parameter_in = Query)]
 pub struct Period {
     /// The first booking date, in UTC.
-    #[param(value_type = Option<String>, format = Date)]
-    #[schema(value_type = Option<String>, format = Date)]
     #[serde(default, deserialize_with = "deserialize_date")]
     pub from: Option<civil::Date>,
     /// The last booking date, in UTC.
-    #[param(value_type = Option<String>, format = Date)]
-    #[schema(value_type = Option<String>, format = Date)]
     #[serde(default, deserialize_with = "deserialize_date")]
     pub to: Option<civil::Date>,
 }

@@ -23,10 +23,8 @@ pub struct SettingChanges {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>)]
     pub granted_limit: Option<Amount>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>)]
     pub accepted_limit: Option<Amount>,
     /// Null means `accepted_limit`.
     #[serde(default, deserialize_with = "deserialize_present", skip_serializing_if = "Option::is_none")]

@@ -32,7 +32,6 @@ pub struct Trustline {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct PeerReference {
     /// The trustline with that firm.
-    #[schema(value_type = String)]
     pub trustline_id: TrustlineId,
     /// Its current name.
     pub peer_name: String,

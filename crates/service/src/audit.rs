@@ -49,7 +49,6 @@ pub struct DocumentAuthor {
     #[schema(value_type = String)]
     kind: DocumentKind,
     number: String,
-    #[schema(value_type = String, format = DateTime)]
     requested_at: Timestamp,
 }
 

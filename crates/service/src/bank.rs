@@ -27,10 +27,8 @@ pub struct BankOptions {
     pub account: Option<String>,
     /// The files have every row of all bank accounts up to this day, and no skipped credit is a customer's payment. With
     /// the source `bank`, this books their credits.
-    #[param(value_type = Option<String>, format = Date)]
     pub posted_through: Option<Date>,
     /// The first day that the files cover, if it precedes their first row.
-    #[param(value_type = Option<String>, format = Date)]
     pub from: Option<Date>,
 }
 

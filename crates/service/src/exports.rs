@@ -23,7 +23,6 @@ use crate::{Download, ErrorCode, ProvisionalQuery, Service, ServiceError, StaleQ
 #[into_params(parameter_in = Query)]
 pub struct ExportQuery {
     /// Only this trustline.
-    #[param(value_type = Option<String>)]
     trustline_id: Option<TrustlineId>,
     /// What to do with set-offs before `from` that no export has. Without it they refuse a recorded export.
     #[param(inline)]
@@ -35,7 +34,6 @@ pub struct ExportQuery {
 #[into_params(parameter_in = Query)]
 pub struct StatementQuery {
     /// Only this trustline. A counterparty statement needs it.
-    #[param(value_type = Option<String>)]
     trustline_id: Option<TrustlineId>,
     /// The default is `json`.
     #[serde(default)]

@@ -46,18 +46,14 @@ pub struct InvitationItem {
     message: Option<String>,
     label: Option<String>,
     account_code: Option<String>,
-    #[schema(value_type = String)]
     granted_limit: Amount,
-    #[schema(value_type = String)]
     accepted_limit: Amount,
     set_off: SetOffControl,
     /// What both firms accept with the invitation.
     set_off_clause: &'static str,
     peer_address: Option<String>,
-    #[schema(value_type = String, format = DateTime)]
     expires_at: Timestamp,
     /// The trustline that it opened.
-    #[schema(value_type = Option<String>)]
     trustline_id: Option<TrustlineId>,
 }
 
@@ -80,19 +76,14 @@ pub struct InvitationPreview {
     /// The name that the inviter gave. Only the way by which the invitation came vouches for it.
     peer_name: String,
     /// The inviter's first key, which identifies it even if it has replaced that key.
-    #[schema(value_type = String)]
     peer_key: PublicKey,
     currency: String,
     /// The most that the inviter could owe this firm.
-    #[schema(value_type = String)]
     granted_limit: Amount,
     /// The most that this firm could owe the inviter.
-    #[schema(value_type = String)]
     accepted_limit: Amount,
     /// Always null, which means `accepted_limit`.
-    #[schema(value_type = Option<String>)]
     daily_approval_limit: Option<Amount>,
-    #[schema(value_type = String, format = DateTime)]
     expires_at: Timestamp,
     /// The terms of a new trustline: the stricter of the invitation and this firm's default.
     set_off: SetOffControl,
@@ -113,13 +104,10 @@ pub struct AcceptRequest {
     /// The code that the trustline gets.
     pub account_code: Option<String>,
     /// The most that the inviter may owe this firm. The default is the offered limit.
-    #[schema(value_type = Option<String>)]
     pub granted_limit: Option<Amount>,
     /// The most that this firm is willing to owe the inviter. The default is the offered limit.
-    #[schema(value_type = Option<String>)]
     pub accepted_limit: Option<Amount>,
     /// The sum of the inviter's invoices that is approved automatically per day. The default is `accepted_limit`.
-    #[schema(value_type = Option<String>)]
     pub daily_approval_limit: Option<Amount>,
 }
 
@@ -135,7 +123,6 @@ enum AcceptanceState {
 /// The result of an acceptance.
 #[derive(Serialize, ToSchema)]
 pub struct AcceptReceipt {
-    #[schema(value_type = String)]
     trustline_id: TrustlineId,
     peer_name: String,
     state: AcceptanceState,

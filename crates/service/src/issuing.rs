@@ -29,13 +29,10 @@ const RETENTION: Duration = Duration::from_hours(30 * 24);
 #[serde(deny_unknown_fields)]
 pub struct InvitationRequest {
     /// The most that the invited firm may owe this firm. The default is zero.
-    #[schema(value_type = Option<String>)]
     pub granted_limit: Option<Amount>,
     /// The most that this firm is willing to owe the invited firm. The default is zero.
-    #[schema(value_type = Option<String>)]
     pub accepted_limit: Option<Amount>,
     /// The sum of its invoices that is approved automatically per day. The default is `accepted_limit`.
-    #[schema(value_type = Option<String>)]
     pub daily_approval_limit: Option<Amount>,
     /// The set-off terms that both firms accept. An omitted field is that of `default_set_off`.
     pub set_off: Option<SetOffChange>,
@@ -50,7 +47,6 @@ pub struct InvitationRequest {
     /// One of the invited firm's addresses, which this node dials. It is required if this node has no address.
     pub peer_address: Option<String>,
     /// The default is 14 days from now.
-    #[schema(value_type = Option<String>, format = DateTime)]
     pub expires_at: Option<Timestamp>,
 }
 

@@ -20,10 +20,8 @@ use crate::{ErrorCode, Service, ServiceError};
 #[serde(deny_unknown_fields)]
 pub struct KeyApproval {
     /// The peer's new key, as that firm has confirmed it in person or by telephone.
-    #[schema(value_type = String)]
     pub signing_key: PublicKey,
     /// The peer's first key. Only a trustline that does not exist yet needs it.
-    #[schema(value_type = Option<String>)]
     pub peer_key: Option<PublicKey>,
 }
 

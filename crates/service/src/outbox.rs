@@ -56,7 +56,6 @@ struct UnsavedDocument {
     peer: PeerReference,
     kind: UnsavedKind,
     number: String,
-    #[schema(value_type = Option<String>)]
     amount: Option<Amount>,
     /// The debt that it concerns. Null for a release and for a change of this firm's side.
     direction: Option<Direction>,
@@ -131,7 +130,6 @@ pub struct QueuedDocument {
 pub struct RefusedDocument {
     #[serde(flatten)]
     document: UnsavedDocument,
-    #[schema(value_type = String, format = DateTime)]
     refused_at: jiff::Timestamp,
     /// What a direct request would have been answered.
     error: ErrorDetail,
@@ -142,7 +140,6 @@ pub struct RefusedDocument {
 #[into_params(parameter_in = Query)]
 pub struct DocumentFilter {
     /// Lists only the documents of this trustline.
-    #[param(value_type = Option<String>)]
     trustline_id: Option<TrustlineId>,
     /// A part of the number or of the peer's name, in any letter case.
     #[serde(default)]

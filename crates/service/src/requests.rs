@@ -33,7 +33,6 @@ pub enum DocumentRequest {
 #[serde(deny_unknown_fields)]
 pub struct ReleaseRequest {
     /// The trustline.
-    #[schema(value_type = String)]
     pub trustline_id: TrustlineId,
     /// The number of the dispute, announcement or invoice.
     pub number: String,
@@ -44,13 +43,11 @@ pub struct ReleaseRequest {
 #[serde(deny_unknown_fields)]
 pub struct HoldRequest {
     /// The trustline.
-    #[schema(value_type = String)]
     pub trustline_id: TrustlineId,
     /// A reference, such as that of the bank transfer.
     pub number: String,
     /// The amount to hold. The default is the part of `invoices` that is neither paid nor held by this firm when it
     /// is saved. A dispute holds at most that part, and a larger announcement is refused.
-    #[schema(value_type = Option<String>)]
     pub amount: Option<Amount>,
     /// The numbers of the invoices that it covers, at most 100. The default is the oldest due.
     #[serde(default)]

@@ -17,7 +17,6 @@ use crate::{PageQuery, Service, ServiceError};
 /// An amount of debt that a lift has reserved, and has neither set off nor released.
 #[derive(Serialize, ToSchema)]
 pub struct ReservationItem {
-    #[schema(value_type = String)]
     lift_id: LiftId,
     #[serde(flatten)]
     peer: PeerReference,
@@ -26,18 +25,14 @@ pub struct ReservationItem {
     is_restore: bool,
     /// The lift is cancelled and awaits an absent firm. Its amount is free again, but it can still commit late.
     is_unlocked: bool,
-    #[schema(value_type = String)]
     amount: Amount,
-    #[schema(value_type = String, format = DateTime)]
     reserved_at: jiff::Timestamp,
     /// The time that counts toward the deadline. It leaves out each absence of this node of over three days.
     age_seconds: u64,
     /// The trustline on which this node expects the lift's result. That peer may itself be waiting for another firm.
-    #[schema(value_type = String)]
     awaited_trustline_id: TrustlineId,
     awaited_peer_name: String,
     /// When this node gives the lift up. It is null once the node has decided, and waits only for the peer.
-    #[schema(value_type = Option<String>, format = DateTime)]
     deadline: Option<jiff::Timestamp>,
     /// The loop's deadlines are under four days away, or over. This firm can lose the amount if its node is off then.
     is_deadline_near: bool,

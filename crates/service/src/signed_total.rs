@@ -14,22 +14,18 @@ pub struct FirmTotal {
     /// The firm's name.
     pub name: String,
     /// The firm's signing key.
-    #[schema(value_type = String)]
     pub public_key: PublicKey,
     /// The key that identifies the firm, if it has replaced it. Only the signer vouches for it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>)]
     pub first_key: Option<PublicKey>,
     /// The ISO 4217 code of `cleared`.
     pub currency: String,
     /// The booking dates.
     pub period: Period,
     /// What lifts and bilateral set-offs paid. Each debt counts at its creditor, so the totals of firms add up.
-    #[schema(value_type = String)]
     #[serde(deserialize_with = "Amount::deserialize_total")]
     pub cleared: Amount,
     /// When it was computed. A period that had not ended then can still grow.
-    #[schema(value_type = String, format = DateTime)]
     pub signed_at: jiff::Timestamp,
 }
 
@@ -38,7 +34,6 @@ pub struct FirmTotal {
 #[serde(deny_unknown_fields)]
 pub struct SignedTotal {
     total: FirmTotal,
-    #[schema(value_type = String)]
     signature: Signature,
 }
 

@@ -32,7 +32,6 @@ pub struct SourceRequest {
     pub source: Source,
     /// For `bank`, the first day whose rows are booked. The balances must have all earlier payments. The default is the
     /// day after the last attested one.
-    #[schema(value_type = Option<String>, format = Date)]
     pub from: Option<Date>,
 }
 
@@ -45,10 +44,8 @@ pub struct SourceStatus {
     /// False while it is only the default. An attested complete export then chooses `books`.
     pub is_chosen: bool,
     /// With `bank`, the first day whose rows are booked.
-    #[schema(value_type = Option<String>, format = Date)]
     pub from: Option<Date>,
     /// The latest day up to which a trustline is attested.
-    #[schema(value_type = Option<String>, format = Date)]
     pub posted_through: Option<Date>,
     /// The trustlines whose peer runs an older release. They get the source when it upgrades.
     pub old_peer_count: usize,
@@ -59,7 +56,6 @@ pub struct SourceStatus {
 #[serde(deny_unknown_fields)]
 pub struct ExclusionRequest {
     /// Their trustline.
-    #[schema(value_type = String)]
     pub trustline_id: TrustlineId,
     /// Up to 100 numbers.
     pub invoices: Vec<String>,

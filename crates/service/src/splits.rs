@@ -18,21 +18,16 @@ use crate::{PageQuery, Service, ServiceError};
 /// A lift that finished differently on this firm's two trustlines, because failures outlasted its deadlines.
 #[derive(Serialize, ToSchema)]
 pub struct SplitItem {
-    #[schema(value_type = String)]
     lift_id: LiftId,
-    #[schema(value_type = String)]
     amount: Amount,
     /// The change of this firm's net position. It is negative for a loss.
-    #[schema(value_type = String)]
     net_change: Amount,
-    #[schema(value_type = String, format = DateTime)]
     detected_at: jiff::Timestamp,
     /// The firm on whose trustline the lift did not commit. The firm with the opposite change may be further
     /// along the loop, and has the same `lift_id` in its logs.
     counterparty: Option<String>,
     /// Set while the lift is still reserved on that firm's trustline, which `edges` then omits. If that firm's node
     /// returns, the lift is settled there too, and normally leaves this list.
-    #[schema(value_type = Option<String>)]
     awaited_trustline_id: Option<TrustlineId>,
     edges: Vec<EdgeItem>,
 }
@@ -40,10 +35,8 @@ pub struct SplitItem {
 /// One trustline's part in a split.
 #[derive(Serialize, ToSchema)]
 struct EdgeItem {
-    #[schema(value_type = String)]
     trustline_id: TrustlineId,
     peer_name: String,
-    #[schema(value_type = String)]
     peer_key: PublicKey,
     /// `receivable` if the lift was to cancel the peer's debt, else `payable`.
     direction: Direction,
@@ -57,9 +50,7 @@ struct EdgeItem {
 #[derive(Serialize, ToSchema)]
 struct PeerHead {
     entry_count: u64,
-    #[schema(value_type = String)]
     hash: Digest,
-    #[schema(value_type = String)]
     signature: Signature,
 }
 

@@ -20,10 +20,8 @@ use crate::{Service, ServiceError};
 #[serde(deny_unknown_fields)]
 pub struct LimitChange {
     /// The most that the peer may owe this firm.
-    #[schema(value_type = Option<String>)]
     pub granted_limit: Option<Amount>,
     /// The most that this firm is willing to owe the peer.
-    #[schema(value_type = Option<String>)]
     pub accepted_limit: Option<Amount>,
     /// The sum of the peer's invoices that is approved automatically per day. Null means `accepted_limit`.
     #[serde(default, deserialize_with = "deserialize_present")]

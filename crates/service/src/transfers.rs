@@ -24,7 +24,6 @@ const CONVERSION_INTERVAL: Duration = Duration::from_secs(1);
 #[into_params(parameter_in = Query)]
 pub struct TransferFilter {
     /// Only this trustline.
-    #[param(value_type = Option<String>)]
     pub trustline_id: Option<TrustlineId>,
     /// A part of the id, the number, the peer's name, the text or an invoice number.
     #[serde(default)]
@@ -56,7 +55,6 @@ pub struct ResolutionRequest {
     /// The decision.
     pub resolution: Resolution,
     /// What `record` or `returned` books. The default is the whole amount. What a payment leaves stays open.
-    #[schema(value_type = Option<String>)]
     pub amount: Option<Amount>,
     /// `record` answers `needs_confirmation`.
     pub decision: Option<PaymentDecision>,

@@ -59,10 +59,8 @@ pub struct TrustlineClearing {
     /// The cause in full sentences.
     pub message: String,
     /// The start of the next batch, or when the next invoice matures.
-    #[schema(value_type = Option<String>, format = DateTime)]
     pub until: Option<Timestamp>,
     /// The debt that takes part in clearing now.
-    #[schema(value_type = String)]
     pub amount: Amount,
 }
 

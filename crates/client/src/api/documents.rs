@@ -13,7 +13,6 @@ use utoipa::ToSchema;
 #[serde(deny_unknown_fields)]
 pub struct InvoiceRequest {
     /// The trustline with the debtor.
-    #[schema(value_type = String)]
     pub trustline_id: TrustlineId,
     /// Identifies the invoice on this trustline, so a repeat is harmless. Letter case, punctuation and leading zeros
     /// do not count.
@@ -23,12 +22,10 @@ pub struct InvoiceRequest {
     pub amount: Amount,
     /// The date on the invoice.
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, format = Date)]
     #[serde(default, deserialize_with = "deserialize_date")]
     pub issue_date: Option<Date>,
     /// The date by which it is to be paid.
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, format = Date)]
     #[serde(default, deserialize_with = "deserialize_date")]
     pub due_date: Option<Date>,
 }
@@ -93,14 +90,12 @@ pub struct Receipt {
     pub effect: RequestEffect,
     /// When the document that this one repeats was booked.
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, format = DateTime)]
     pub recorded_at: Option<jiff::Timestamp>,
     /// What a queued document waits for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<QueueReason>,
     /// What a saved dispute or announcement holds. For a dispute it may be less than its `amount`.
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>)]
     pub held_amount: Option<Amount>,
     /// The result for people, unless the document is simply new and saved.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -10,10 +10,8 @@ use utoipa::ToSchema;
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct OwnKeys {
     /// Its first key, which identifies it.
-    #[schema(value_type = String)]
     pub public_key: PublicKey,
     /// The key with which it signs. It is the first one until the firm replaces that.
-    #[schema(value_type = String)]
     pub signing_key: PublicKey,
 }
 
@@ -21,10 +19,8 @@ pub struct OwnKeys {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct NewKey {
     /// The firm's first key, which still identifies it.
-    #[schema(value_type = String)]
     pub public_key: PublicKey,
     /// The key that each trading partner must approve.
-    #[schema(value_type = String)]
     pub signing_key: PublicKey,
     /// The new recovery phrase. Only backups from before the replacement need the previous one.
     #[serde(default)]
@@ -53,12 +49,10 @@ pub struct Recovery {
     /// Whether the node has lost data.
     pub state: RecoveryState,
     /// When a holder last confirmed the record. It stores nothing while nothing changes.
-    #[schema(value_type = Option<String>, format = DateTime)]
     pub stored_at: Option<Timestamp>,
     /// The partners that store the record.
     pub holders: Vec<Holder>,
     /// The time of the record from which the node has last recovered. Later settings and queued documents were lost.
-    #[schema(value_type = Option<String>, format = DateTime)]
     pub recovered_until: Option<Timestamp>,
     /// The node was upgraded from a release without a recovery phrase, and nobody has asked for it yet.
     pub needs_phrase: bool,
@@ -89,7 +83,6 @@ pub struct Holder {
     #[serde(flatten)]
     pub peer: PeerReference,
     /// When it last confirmed the record.
-    #[schema(value_type = Option<String>, format = DateTime)]
     pub stored_at: Option<Timestamp>,
     /// It is connected, and has the current settings and queued documents.
     pub current: bool,
@@ -108,7 +101,6 @@ pub struct Phrase {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct BackupStatus {
     /// When the newest one in `backup_directory` was written.
-    #[schema(value_type = Option<String>, format = DateTime)]
     pub written_at: Option<Timestamp>,
     /// Why the last attempt has failed. The node tries again every ten minutes.
     pub error: Option<String>,

@@ -17,7 +17,6 @@ pub struct Status {
     /// The ISO 4217 code of every amount.
     pub currency: String,
     /// The firm's identity.
-    #[schema(value_type = String)]
     pub public_key: PublicKey,
     /// The id of the node's process.
     pub process_id: u32,
@@ -49,7 +48,6 @@ pub struct Status {
     #[serde(flatten)]
     pub totals: Totals,
     /// The sum of all committed lifts on those trustlines, receivables and payables alike.
-    #[schema(value_type = String)]
     #[serde(deserialize_with = "Amount::deserialize_total")]
     pub lifted_amount: Amount,
     /// How much of this firm's receivables was set off although it was paid otherwise, as far as the logs show.
@@ -68,11 +66,9 @@ pub struct Status {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct SetOffShare {
     /// What they have paid of invoices.
-    #[schema(value_type = String)]
     #[serde(deserialize_with = "Amount::deserialize_total")]
     pub set_off: Amount,
     /// The part that fell on invoices which a transfer or a credit note had paid.
-    #[schema(value_type = String)]
     #[serde(deserialize_with = "Amount::deserialize_total")]
     pub paid_twice: Amount,
     /// That part in percent.
@@ -110,7 +106,6 @@ pub struct Statistics {
     /// Unfinished lifts.
     pub open_lift_count: u64,
     /// The receivables that lifts cancelled in this run. `/v1/cleared` has all debt that the firm has cleared.
-    #[schema(value_type = String)]
     #[serde(deserialize_with = "Amount::deserialize_total")]
     pub cleared_amount: Amount,
     /// Connections that this node closed after an unanswered ping.

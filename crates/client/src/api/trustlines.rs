@@ -16,7 +16,6 @@ use super::documents::{RequestEffect, SaveState};
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Trustline {
     /// The identifier, which is equal at both ends.
-    #[schema(value_type = String)]
     pub id: TrustlineId,
     /// The name that the peer gave. It is empty until the peer has opened its side.
     pub peer_name: String,
@@ -25,25 +24,21 @@ pub struct Trustline {
     /// Set if this firm has written the peer off.
     pub write_off: Option<WriteOff>,
     /// The peer's identity.
-    #[schema(value_type = String)]
     pub peer_key: PublicKey,
     /// The only key with which the peer may connect. It is `peer_key` until this firm approves another.
-    #[schema(value_type = String)]
     pub peer_signing_key: PublicKey,
     /// Set while that key is blocked.
     pub block: Option<Block>,
     /// The `host:port` in the peer's profile, or else the address that the user gave.
     pub peer_address: Option<String>,
     /// Positive if the peer owes this firm.
-    #[schema(value_type = String)]
     pub balance: Amount,
     /// What lifts have taken off `balance`, and a later lift may restore until it is final. Positive if that was the
     /// peer's debt.
-    #[schema(value_type = String, required)]
+    #[schema(required)]
     #[serde(default)]
     pub provisional: Amount,
     /// When the oldest part of it becomes final, at the first connection from then on.
-    #[schema(value_type = Option<String>, format = DateTime)]
     pub cut_off: Option<jiff::Timestamp>,
     /// This firm's invoices to the peer, and why they are more than their clearable amount.
     #[serde(default)]
@@ -57,22 +52,18 @@ pub struct Trustline {
     #[serde(flatten)]
     pub totals: Totals,
     /// The sum of the reservations of unfinished lifts.
-    #[schema(value_type = String)]
     #[serde(deserialize_with = "Amount::deserialize_total")]
     pub reserved: Amount,
     /// The sum of the reservations that lock no debt any longer, because their lifts await an absent firm.
-    #[schema(value_type = String, required)]
+    #[schema(required)]
     #[serde(default, deserialize_with = "Amount::deserialize_total")]
     pub unlocked: Amount,
     /// The sum of all committed lifts, in both directions. `/v1/cleared` has the debt that the firm has cleared.
-    #[schema(value_type = String)]
     #[serde(deserialize_with = "Amount::deserialize_total")]
     pub cleared: Amount,
     /// The most that the peer may owe.
-    #[schema(value_type = String)]
     pub receivable_limit: Amount,
     /// The most that this firm may owe.
-    #[schema(value_type = String)]
     pub payable_limit: Amount,
     /// This firm's terms and holds.
     pub own: TrustlineSide,
@@ -93,7 +84,6 @@ pub struct Trustline {
     /// The length of the log.
     pub entry_count: u64,
     /// The chain hash of the last entry.
-    #[schema(value_type = String)]
     pub head_hash: Digest,
     /// This node's documents that are not saved yet.
     pub pending_count: usize,
@@ -117,24 +107,18 @@ pub struct TrustlineSide {
     /// The firm has opened its side, and has not closed it.
     pub open: bool,
     /// The most that the firm lets the other owe.
-    #[schema(value_type = String)]
     pub granted_limit: Amount,
     /// The most that the firm is willing to owe.
-    #[schema(value_type = String)]
     pub accepted_limit: Amount,
     /// The sum of received invoices that the firm approves automatically per day. Null means `accepted_limit`.
-    #[schema(value_type = Option<String>)]
     pub daily_approval_limit: Option<Amount>,
     /// The part of the firm's debt that either firm holds, or that awaits approval.
-    #[schema(value_type = String)]
     #[serde(deserialize_with = "Amount::deserialize_total")]
     pub held: Amount,
     /// The unheld part of the firm's debt that is too recent or not due under the set-off terms.
-    #[schema(value_type = String)]
     pub immature: Amount,
     /// The part of the firm's debt that a new lift may cancel. It is zero while the trustline's clearing state is
     /// `written_off`, `key_blocked`, `other_currency`, `peer_paused` or `other_version`.
-    #[schema(value_type = String)]
     pub clearable: Amount,
     /// When the firm allows set-offs.
     pub set_off: SetOffControl,
@@ -158,7 +142,6 @@ pub struct TrustlineSide {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct SetOffConsent {
     /// The booking time of the entry.
-    #[schema(value_type = String, format = DateTime)]
     pub accepted_at: jiff::Timestamp,
     /// The terms that it accepted.
     pub set_off: SetOffControl,
@@ -179,31 +162,31 @@ pub enum ClosedBy {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Totals {
     /// What this firm is owed, without what it has written off.
-    #[schema(value_type = String, required)]
+    #[schema(required)]
     #[serde(default, deserialize_with = "Amount::deserialize_total")]
     pub receivable: Amount,
     /// What this firm owes.
-    #[schema(value_type = String, required)]
+    #[schema(required)]
     #[serde(default, deserialize_with = "Amount::deserialize_total")]
     pub payable: Amount,
     /// What this firm is owed by firms that it has written off.
-    #[schema(value_type = String, required)]
+    #[schema(required)]
     #[serde(default, deserialize_with = "Amount::deserialize_total")]
     pub written_off: Amount,
     /// Receivables that a committed set-off pays once the debtor's node is connected. The totals above omit them.
-    #[schema(value_type = String, required)]
+    #[schema(required)]
     #[serde(default, deserialize_with = "Amount::deserialize_total")]
     pub receivable_awaiting_peer: Amount,
     /// The same for payables and their creditor.
-    #[schema(value_type = String, required)]
+    #[schema(required)]
     #[serde(default, deserialize_with = "Amount::deserialize_total")]
     pub payable_awaiting_peer: Amount,
     /// Receivables that lifts have cancelled provisionally. The totals above omit them.
-    #[schema(value_type = String, required)]
+    #[schema(required)]
     #[serde(default, deserialize_with = "Amount::deserialize_total")]
     pub receivable_provisional: Amount,
     /// The same for payables.
-    #[schema(value_type = String, required)]
+    #[schema(required)]
     #[serde(default, deserialize_with = "Amount::deserialize_total")]
     pub payable_provisional: Amount,
 }
@@ -227,20 +210,16 @@ impl Totals {
 #[serde(deny_unknown_fields)]
 pub struct OpenRequest {
     /// The peer's identity.
-    #[schema(value_type = String)]
     pub peer_key: PublicKey,
     /// The peer's `host:port`, or `KEY@host:port` if it is behind that relay. At least one side must give it.
     pub address: Option<String>,
     /// The most that the peer may owe this firm. The default is zero.
     #[serde(default)]
-    #[schema(value_type = String)]
     pub granted_limit: Amount,
     /// The most that this firm is willing to owe the peer. The default is zero.
     #[serde(default)]
-    #[schema(value_type = String)]
     pub accepted_limit: Amount,
     /// The sum of the peer's invoices that is approved automatically per day. The default is `accepted_limit`.
-    #[schema(value_type = Option<String>)]
     pub daily_approval_limit: Option<Amount>,
 }
 
@@ -248,7 +227,6 @@ pub struct OpenRequest {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct OpenReceipt {
     /// The trustline.
-    #[schema(value_type = String)]
     pub trustline_id: TrustlineId,
     /// How far this firm's `open` entry has come.
     pub state: SaveState,

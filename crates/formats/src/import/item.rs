@@ -89,7 +89,6 @@ pub struct ImportItem {
     /// The issuer's number.
     pub number: String,
     /// The amount that is still to be paid or credited. It is never negative.
-    #[schema(value_type = String)]
     pub amount: Amount,
     /// The ISO 4217 code, or else the symbol beside the amount, if the file has one.
     pub currency: Option<String>,
@@ -108,10 +107,8 @@ pub struct ImportItem {
     #[schema(value_type = Vec<String>)]
     pub payee: ThinVec<String>,
     /// The date on the document.
-    #[schema(value_type = Option<String>, format = Date)]
     pub issue_date: Option<Date>,
     /// The date by which it is to be paid.
-    #[schema(value_type = Option<String>, format = Date)]
     pub due_date: Option<Date>,
     /// The number of the invoice that a credit note corrects.
     pub invoice: Option<String>,
@@ -157,7 +154,6 @@ pub struct SkippedItem {
     /// The other firm, which may be empty.
     pub counterparty: String,
     /// Its amount before payments, if it has one.
-    #[schema(value_type = Option<String>)]
     pub amount: Option<Amount>,
     /// Why it is not posted.
     pub reason: String,

@@ -26,13 +26,10 @@ pub struct AccountLimits {
     /// The address at which the peer accepts connections.
     pub peer_address: Option<String>,
     /// The most that the peer may owe this firm.
-    #[schema(value_type = Option<String>)]
     pub granted_limit: Option<Amount>,
     /// The most that this firm is willing to owe the peer.
-    #[schema(value_type = Option<String>)]
     pub accepted_limit: Option<Amount>,
     /// The sum of the peer's invoices that is approved automatically per day.
-    #[schema(value_type = Option<String>)]
     pub daily_approval_limit: Option<Amount>,
     /// Whether anything is set off.
     pub set_off: Option<bool>,

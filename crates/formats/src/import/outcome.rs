@@ -43,7 +43,6 @@ pub struct RowError {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct RowOutcome {
     /// The trustline that its counterparty matches.
-    #[schema(value_type = Option<String>)]
     pub trustline_id: Option<TrustlineId>,
     /// The peer of that trustline.
     pub peer_name: Option<String>,

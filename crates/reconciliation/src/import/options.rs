@@ -20,13 +20,11 @@ pub struct ImportOptions {
     pub complete: bool,
     /// Attests that all payments, credit notes and cancellations up to this day are recorded: in the files with
     /// `complete`, and on the node with the source `typed`.
-    #[param(value_type = Option<String>, format = Date)]
     pub posted_through: Option<Date>,
     /// Attests that exactly these exports of set-offs are booked: a day by which they end, the number of the last one,
     /// or `none`.
     pub set_offs_through: Option<String>,
     /// With complete payables, attests that this firm pays nothing by transfer before this day.
-    #[param(value_type = Option<String>, format = Date)]
     pub next_payment_run: Option<Date>,
     /// The customers whose invoices are factored or collected by direct debit: `none`, `all`, or their account codes or
     /// names separated by commas. Set-offs with them are switched off.

@@ -36,15 +36,12 @@ pub struct ImportedItem {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct AccountChange {
     /// The trustline.
-    #[schema(value_type = String)]
     pub trustline_id: TrustlineId,
     /// Its peer.
     pub peer_name: String,
     /// What the peer owes before the import, with the queued documents. It is negative if this firm owes.
-    #[schema(value_type = String)]
     pub old_balance: Amount,
     /// The same after the import.
-    #[schema(value_type = String)]
     pub new_balance: Amount,
     /// The number of invoices that are posted.
     pub new_invoice_count: usize,
@@ -52,7 +49,6 @@ pub struct AccountChange {
     pub adjusted_count: usize,
     /// With complete payables, what they show as owed to the peer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>)]
     pub payable_amount: Option<Amount>,
     /// The least advanced state of its documents.
     pub state: ImportState,
@@ -65,7 +61,6 @@ pub struct AccountChange {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Attestation {
     /// All payments, credit notes and cancellations up to this day are in the files.
-    #[schema(value_type = String, format = Date)]
     pub posted_through: Date,
     /// The last export of set-offs that is booked, if any.
     pub set_off_export: Option<ExportSummary>,

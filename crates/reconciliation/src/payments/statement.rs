@@ -94,11 +94,9 @@ pub struct BankReport {
     /// The other rows. `posted_through` attests that none of their credits is a customer's payment.
     pub skipped: Vec<SkippedItem>,
     /// With the source `bank`, the last whole day that the files seem to have, to be confirmed as `posted_through`.
-    #[schema(value_type = Option<String>, format = Date)]
     pub proposed_posted_through: Option<Date>,
     /// The files start after this day, which no import has covered, so `posted_through` books nothing. `from` states that
     /// they cover it.
-    #[schema(value_type = Option<String>, format = Date)]
     pub missing_day: Option<Date>,
     /// What the owner should know about the whole import.
     pub warnings: Vec<String>,

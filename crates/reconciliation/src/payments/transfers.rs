@@ -42,15 +42,12 @@ pub struct Transfer {
     /// Names it in a decision.
     pub id: String,
     /// Its trustline.
-    #[schema(value_type = String)]
     pub trustline_id: TrustlineId,
     /// The peer of that trustline.
     pub peer_name: String,
     /// The bank's value date, or else the day up to which it is pending.
-    #[schema(value_type = String, format = Date)]
     pub value_date: Date,
     /// What the payer sent, before charges. It is negative for a debit.
-    #[schema(value_type = String)]
     pub amount: Amount,
     /// The currency of `amount`, if that is not this firm's.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -25,17 +25,14 @@ use super::{Account, FirmView, Resolution, Transfer};
 #[serde(deny_unknown_fields)]
 pub struct CreditNoteRequest {
     /// The trustline with the customer.
-    #[schema(value_type = String)]
     pub trustline_id: TrustlineId,
     /// The credit note's number.
     pub number: String,
     /// The amount credited, which is positive.
-    #[schema(value_type = String)]
     pub amount: Amount,
     /// The number of the invoice that it corrects.
     pub invoice: Option<String>,
     /// The date on the credit note.
-    #[schema(value_type = Option<String>, format = Date)]
     #[serde(default, deserialize_with = "deserialize_date")]
     pub issue_date: Option<Date>,
     /// `record` answers `needs_confirmation`.
@@ -47,12 +44,10 @@ pub struct CreditNoteRequest {
 #[serde(deny_unknown_fields)]
 pub struct PaymentRequest {
     /// The trustline with the payer.
-    #[schema(value_type = String)]
     pub trustline_id: TrustlineId,
     /// A reference, such as that of the bank transfer. A payment that records a `transfer` gets the number of that.
     pub number: String,
     /// The amount received. The default is that of the transfer or of the announcement.
-    #[schema(value_type = Option<String>)]
     pub amount: Option<Amount>,
     /// The numbers of this firm's invoices that it pays first, at most 100. The default is those of the announcement
     /// or the transfer.
@@ -61,7 +56,6 @@ pub struct PaymentRequest {
     /// The number of the payer's announcement, whose hold ends.
     pub announcement: Option<String>,
     /// The date on which the bank credited it.
-    #[schema(value_type = Option<String>, format = Date)]
     #[serde(default, deserialize_with = "deserialize_date")]
     pub value_date: Option<Date>,
     /// The id of the open transfer that it records, in full or in part.

@@ -38,7 +38,6 @@ pub struct AttentionFilter {
     #[param(inline)]
     pub kind: Option<AttentionKind>,
     /// Only this trustline.
-    #[param(value_type = Option<String>)]
     pub trustline_id: Option<TrustlineId>,
     /// A part of the message, in either letter case.
     #[serde(default)]
@@ -108,7 +107,7 @@ pub struct AttentionItem {
     /// What kind of problem it is.
     pub kind: AttentionKind,
     /// The trustline with the firm that it concerns. Null for an item about this node, if that has no trustline.
-    #[schema(value_type = Option<String>, required)]
+    #[schema(required)]
     trustline_id: Option<TrustlineId>,
     /// That firm's current name, or empty.
     peer_name: String,
@@ -116,9 +115,7 @@ pub struct AttentionItem {
     account_code: Option<String>,
     /// The number of the refused or withdrawn document.
     number: Option<String>,
-    #[schema(value_type = Option<String>)]
     amount: Option<Amount>,
-    #[schema(value_type = Option<String>, format = DateTime)]
     since: Option<Timestamp>,
     /// What is wrong, in full sentences.
     message: String,

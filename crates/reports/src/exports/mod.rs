@@ -57,16 +57,12 @@ pub struct ExportSummary {
     /// Its position among the firm's exports, from 1.
     pub number: u32,
     /// Its first day, unless it has none.
-    #[schema(value_type = Option<String>, format = Date)]
     pub from: Option<civil::Date>,
     /// Its last day, or the day on which it was made if that is earlier.
-    #[schema(value_type = String, format = Date)]
     pub to: civil::Date,
     /// When it was made.
-    #[schema(value_type = String, format = DateTime)]
     pub exported_at: Timestamp,
     /// Its only trustline, unless it covers all.
-    #[schema(value_type = Option<String>)]
     pub trustline_id: Option<TrustlineId>,
 }
 

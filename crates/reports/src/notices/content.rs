@@ -20,14 +20,11 @@ pub(crate) struct Notice {
     /// It is equal at both ends. Its last part counts the notices of the trustline.
     pub number: String,
     /// The booking date, in UTC.
-    #[schema(value_type = String, format = Date)]
     pub date: civil::Date,
-    #[schema(value_type = String)]
     pub trustline_id: TrustlineId,
     /// The last entry that it covers.
     pub sequence: u64,
     /// The part of each party's `amount` that was set off against the other party's invoices.
-    #[schema(value_type = String)]
     pub bilateral: Amount,
     /// The sequencer and the follower, as they were at the end of the day.
     #[schema(value_type = Vec<NoticeParty>)]
@@ -47,11 +44,9 @@ pub(crate) struct NoticeParty {
 #[derive(Serialize, ToSchema)]
 pub(crate) struct SettledClaims {
     /// The sum of `unapplied` and each document's `applied`.
-    #[schema(value_type = String)]
     pub amount: Amount,
     pub documents: Vec<NoticeLine>,
     /// What paid no document and carries forward. It is negative if such an amount of an earlier day paid documents.
-    #[schema(value_type = String)]
     pub unapplied: Amount,
 }
 
@@ -60,7 +55,6 @@ pub(crate) struct SettledClaims {
 pub(crate) struct NoticeLine {
     pub kind: MovementKind,
     pub number: String,
-    #[schema(value_type = Option<String>, format = Date)]
     pub issue_date: Option<civil::Date>,
     #[serde(flatten)]
     pub amounts: AppliedAmounts,

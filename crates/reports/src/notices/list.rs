@@ -21,7 +21,6 @@ const MAX_SORTED_LINK_COUNT: usize = 30;
 #[into_params(parameter_in = Query)]
 pub struct NoticeFilter {
     /// Only this trustline.
-    #[param(value_type = Option<String>)]
     pub trustline_id: Option<TrustlineId>,
     /// A part of the peer's name or account code, in either letter case.
     #[serde(default)]
@@ -37,7 +36,6 @@ pub struct ListedNotice {
     /// It is equal at both ends.
     number: String,
     /// The booking date, in UTC.
-    #[schema(value_type = String, format = Date)]
     date: civil::Date,
     #[serde(flatten)]
     amounts: ClearedAmounts,

@@ -103,7 +103,6 @@ pub(super) struct Header {
     period: Period,
     /// Present if the statement has notices of this day or later, which can still change.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, format = Date)]
     provisional_from: Option<civil::Date>,
     currency: String,
     /// The firm for which totals and balances are positive: the first to invoice on the trustline, or this firm in a
@@ -117,21 +116,17 @@ pub(super) struct Header {
 /// How far the two ends of a trustline are known to have the same log.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 struct Agreement {
-    #[schema(value_type = String)]
     trustline_id: TrustlineId,
     /// The sequencer and the follower.
     #[schema(value_type = Vec<Firm>)]
     firms: [Firm; 2],
     entry_count: u64,
-    #[schema(value_type = String)]
     head_hash: Digest,
     /// The booking time of the last entry.
-    #[schema(value_type = String, format = DateTime)]
     booked_at: Timestamp,
     /// The writer has blocked or written off the peer, and shows the provisional amount as final from this time on. The
     /// peer has not signed that set-off.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, format = DateTime)]
     assumed_final_at: Option<Timestamp>,
 }
 

@@ -40,7 +40,6 @@ const EXPORT_PATH: &str = "/v1/notices/export";
 /// One request for a change.
 #[derive(Serialize, ToSchema)]
 struct AuditItem {
-    #[schema(value_type = String, format = DateTime)]
     requested_at: Timestamp,
     /// What the route does.
     summary: String,

@@ -23,7 +23,6 @@ struct Health {
 #[serde(deny_unknown_fields)]
 struct ReplaceKeyRequest {
     /// The current `signing_key`, so that a repeated request replaces no further key.
-    #[schema(value_type = String)]
     replaced_key: PublicKey,
 }
 

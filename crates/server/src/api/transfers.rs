@@ -23,7 +23,6 @@ use super::{ApiError, AppState, Json, Path, Query};
 #[serde(deny_unknown_fields)]
 struct PostedThroughRequest {
     /// All payments, credit notes and cancellations up to this day are typed.
-    #[schema(value_type = String, format = Date)]
     day: jiff::civil::Date,
 }
 

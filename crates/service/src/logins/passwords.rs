@@ -69,7 +69,6 @@ pub struct Session {
     /// The bearer token.
     token: String,
     /// It ends earlier after an hour without a request, or when the node's process ends.
-    #[schema(value_type = String, format = DateTime)]
     expires_at: Timestamp,
     /// For the next sign-in from this browser.
     device_key: String,

@@ -20,10 +20,8 @@ pub struct PeerKeys {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Block {
     /// The key.
-    #[schema(value_type = String)]
     pub signing_key: PublicKey,
     /// When it was blocked.
-    #[schema(value_type = String, format = DateTime)]
     pub blocked_at: jiff::Timestamp,
     /// Why it was blocked.
     pub note: Option<String>,

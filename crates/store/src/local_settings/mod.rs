@@ -82,7 +82,6 @@ pub struct LocalSettings {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct WriteOff {
     /// When it was made.
-    #[schema(value_type = String, format = DateTime)]
     pub written_off_at: jiff::Timestamp,
     /// Why it was made.
     pub note: Option<String>,

@@ -37,16 +37,12 @@ pub struct BankTransaction {
     /// The line of a CSV file on which it starts.
     pub row: Option<u64>,
     /// The value date, or the booking date if the file has none.
-    #[schema(value_type = String, format = Date)]
     pub value_date: Date,
     /// The booking date, or the value date if the file has none.
-    #[schema(value_type = String, format = Date)]
     pub booking_date: Date,
     /// It is positive if the account received it.
-    #[schema(value_type = String)]
     pub amount: Amount,
     /// What banks have deducted from a credit.
-    #[schema(value_type = String)]
     pub charge: Amount,
     /// The ISO 4217 code, or else the symbol beside the amount, if the file has one.
     pub currency: Option<String>,

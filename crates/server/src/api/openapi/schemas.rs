@@ -20,6 +20,8 @@ pub(super) fn build_reference(name: &str) -> Value {
 
 /// Leaves `document` without `allOf`, and with one named schema for each type and each tagged variant.
 pub(super) fn normalize_schemas(document: &mut Value) {
+    document["components"]["schemas"].as_object_mut().map(|schemas| schemas.remove("String"));
+    inline_strings(document);
     let copy_components = |document: &Value| document["components"]["schemas"].as_object().cloned().unwrap_or_default();
     merge_intersections(document, &copy_components(document));
     for (name, schema) in copy_components(document) {
@@ -40,6 +42,20 @@ fn visit_children(value: &mut Value, visit: impl FnMut(&mut Value)) {
         Value::Object(members) => members.values_mut().for_each(visit),
         _ => {}
     }
+}
+
+/// Replaces each reference to `String`, which amounts and identifiers have, with the type.
+fn inline_strings(value: &mut Value) {
+    let is_string = |schema: &Value| schema["$ref"] == build_reference("String")["$ref"];
+    let optional = value["oneOf"].as_array().and_then(|variants| variants.iter().find(|variant| is_string(variant)));
+    let (mut schema, kind) = match optional {
+        Some(variant) => (variant.clone(), json!(["string", "null"])),
+        None if is_string(value) => (value.clone(), json!("string")),
+        None => return visit_children(value, inline_strings),
+    };
+    schema.as_object_mut().map(|members| members.remove("$ref"));
+    schema["type"] = kind;
+    *value = schema;
 }
 
 /// Replaces each `allOf` in `value` with one object, or with a `oneOf` of objects if a part is a union.
