@@ -38,7 +38,7 @@ would break the retry of an acceptance that was interrupted after the inviter's 
 the invitations that it has finished until they expire. Without that list, the log still answers that the `open` document
 exists.
 
-## An invitation that is older than a closure
+## An invitation that is older than a closure (replaced; see the last section)
 An invitation names no firm, so a closure cannot simply revoke it: it may be on its way to someone else. A lowered limit
 has the same problem as a closure.
 
@@ -52,3 +52,29 @@ has the same problem as a closure.
 A closure writes that record before its document. Other changes write both at once and answer after both, because only the
 engine knows whether a request changes anything, and a nightly file of unchanged limits must not void invitations. Format 1
 has no such records, so its invitations open new trustlines but never reopen a closed one.
+
+## Invitations only introduce
+The record per trustline above grew into five maps, a precedence module, flags for omitted limits inside the nonce, and a settings
+write before every change of terms and every credit that might raise a limit. Each test of orderings found a further case.
+
+The option that was rejected first is now the design: an invitation never changes a side that has opened. Both reasons for rejecting
+it had gone or were wrong. `reopen` exists, and fetching a lost log needs only the address and the link, not a document.
+
+| Part | Choice |
+|---|---|
+| Storage | One map of records with a state: open, revoked, waiting, refused, accepted. `accepted_by` of older rows is read as the state, and older waiting acceptances are moved at the start. The other three maps only expired things early, and are ignored |
+| Where the rule lives | In the node, which submits no opening for an opened side. That is not enough after a lost disk, where the side looks new. So the replica also refuses an invitation's opening when it sends it against the synced log. The refusal is listed |
+| Limits given with an acceptance on an existing trustline | Refused. Ignoring them would look like a success |
+| Two waiting acceptances of one inviter | Only the later one is sent. If that is refused, the earlier one is next, so nothing has to be put back |
+| A peer of 0.4.0 | The string and the handshake are unchanged. That peer still changes its own side, which it may do at any time |
+
+The change by itself removed 607 lines of Rust, tests included. It also closes a gap: after a lost disk, an accepted invitation used to
+replace the limits of the returning log.
+
+It costs a `limit` command at both ends when two firms start to trade in the other direction. A firm with two account codes gets its
+limits from the first invitation that it accepts, and the list says that the second changed nothing.
+
+## An unchanged file of limits after a restart
+A node cannot tell a restart from an old disk until the peer has answered, and the peer's log may have a later limit. Skipping the
+unchanged rows would then leave a limit that the file contradicts. So the preview says `unchanged`, and the rows are still queued, once
+per run, with `is_repeat`.
