@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
-use sinbrook_protocol::ledger::{DocumentKey, DocumentKind, Profile, Side};
+use sinbrook_protocol::ledger::{ALREADY_OPENED_CAUSE, DocumentKey, DocumentKind, Profile, Rejection, Side};
 use sinbrook_protocol::node::SubmitError;
 use sinbrook_protocol::{Digest, Node, PublicKey, TrustlineId};
 use sinbrook_store::config::ConfigError;
@@ -156,7 +156,11 @@ impl Invitations {
         let link = self.engine.update(add_trustline).await;
         let build_opening =
             move |node: &Node| Vec::from_iter((!has_side_opened(node, id)).then_some(Ok((link, document))));
-        self.engine.submit_with(build_opening).await.pop().transpose().map(drop)
+        match self.engine.submit_with(build_opening).await.pop() {
+            // A lost log has returned meanwhile.
+            Some(Err(SubmitError::Rejected(Rejection::Invalid(cause)))) if cause == ALREADY_OPENED_CAUSE => Ok(()),
+            result => Ok(result.transpose().map(drop)?),
+        }
     }
 }
 

@@ -159,13 +159,10 @@ impl Service {
             page.select_page(records.into_iter(), |record| {
                 let mut item = describe_invitation(record, filter.include_text);
                 if let Some(link) = item.trustline_id.and_then(|id| node.find_link(id)) {
-                    let (view, number) = (node.get_trustline(link), record.invitation.get_document_number());
-                    let key = DocumentKey { issuer: view.side, kind: DocumentKind::Open, number };
-                    let has_other_opening =
-                        view.record.state.parties[view.side].has_opened() && node.find_document(link, &key).is_none();
+                    let view = node.get_trustline(link);
                     item.peer_name = Some(view.get_peer_name().to_owned()).filter(|name| !name.is_empty());
-                    item.message =
-                        has_other_opening.then(|| "The trustline existed already, and has kept its terms.".into());
+                    item.message = has_other_opening(node, view.id, &record.invitation)
+                        .then(|| "The trustline existed already, and has kept its terms.".into());
                 }
                 item
             })
@@ -236,7 +233,9 @@ impl Service {
         }
         self.endpoint.start_attempts(&record);
         let state = if result? { AcceptanceState::Accepted } else { AcceptanceState::Waiting };
-        Ok(AcceptReceipt { trustline_id, peer_name, state, had_trustline: has_opened && !was_waiting })
+        let had_trustline =
+            self.engine.read(move |node| has_other_opening(node, trustline_id, &record.invitation)).await;
+        Ok(AcceptReceipt { trustline_id, peer_name, state, had_trustline })
     }
 
     /// Keeps `record` until the inviter has answered, unless its account code belongs to another firm than that of `id`.
@@ -278,6 +277,17 @@ impl Service {
         let id = TrustlineId::from_keys(own_key, invitation.inviter_key);
         Ok((invitation, id))
     }
+}
+
+/// Returns whether another document than that of `invitation` has opened this firm's side of trustline `id`.
+fn has_other_opening(node: &Node, id: TrustlineId, invitation: &Invitation) -> bool {
+    let Some(link) = node.find_link(id).filter(|_| has_side_opened(node, id)) else { return false };
+    let key = DocumentKey {
+        issuer: node.get_trustline(link).side,
+        kind: DocumentKind::Open,
+        number: invitation.get_document_number(),
+    };
+    node.find_document(link, &key).is_none() && node.find_pending_document(link, key.kind, &key.number).is_none()
 }
 
 fn build_used_error() -> ServiceError {

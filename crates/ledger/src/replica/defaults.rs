@@ -8,6 +8,9 @@ use crate::{
     Amount, DocumentBody, DocumentKey, DocumentKind, Effects, HoldReason, Rejection, Setting, Side, Submission,
 };
 
+/// Why the opening of an invitation is refused on a side that has opened before.
+pub const ALREADY_OPENED_CAUSE: &str = "this firm has opened the trustline before, so its terms stay as they were";
+
 impl Replica {
     /// Completes and checks `submission` against the latest state.
     pub(super) fn complete_document(
@@ -68,9 +71,7 @@ impl Replica {
             return Ok(());
         }
         if settings.iter().any(|setting| matches!(setting, Setting::Consent { .. })) {
-            return Err(Rejection::Invalid(
-                "this firm has opened the trustline before, so its terms stay as they were".into(),
-            ));
+            return Err(Rejection::Invalid(ALREADY_OPENED_CAUSE.into()));
         }
         settings.retain(|setting| {
             !matches!(setting, Setting::SetOffEnabled(_) | Setting::AfterDueDate(_) | Setting::DelayHours(_))

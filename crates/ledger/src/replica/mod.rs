@@ -39,6 +39,7 @@ use crate::{
 };
 pub use backdating::BackdatedInvoices;
 pub use clock::ClockProof;
+pub use defaults::ALREADY_OPENED_CAUSE;
 use follower::Proposal;
 pub use keys::KeyPolicy;
 use outbox::Outbox;
