@@ -81,7 +81,7 @@ Types 202 to 204, 211 and 295 are allowed by the standard but still stop the row
 | Sage 50 imports `SA`, `PA`, `SP` and `PR`, and no allocated receipt | Sage's articles 200427112211627 and 200427112357427: `SP` and `PR` are refunds, and `SR` and `PP` must be imported as `SA` and `PA` | Holds |
 | Xero reads the columns `Date`, `Amount`, `Payee`, `Description` and `Reference`, and dates such as `2027/01/08` | Xero's own page could not be opened. Other firms' guides agree on the columns, and contradict each other on dates | Dates not checked |
 
-The QuickBooks and Odoo layouts were not checked a second time. `docs/accounting.md` names their sources.
+The QuickBooks and Odoo layouts were not checked a second time. `docs/reports.md` names their sources.
 
 ## Relays and clocks
 

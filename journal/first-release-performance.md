@@ -3,11 +3,11 @@
 These figures are those of 827700f and its predecessors, with the tree search.
 
 Each figure is one run. The
-[score](../docs/testnet.md#the-report) is the share of the optimum that was cancelled. A live run's score and times start at its
+[score](../docs/testing.md#the-report) is the share of the optimum that was cancelled. A live run's score and times start at its
 last invoice. On rented VMs, the times of two equal runs have differed by up to 70%.
 
 The test network starts nodes without address space randomization, and gives hubs and its own driver a higher CPU
-priority ([why](../docs/testnet.md#the-report)). The baseline, commit 711abf9, does neither, so part of each gain over it comes
+priority ([why](../docs/testing.md#the-report)). The baseline, commit 711abf9, does neither, so part of each gain over it comes
 from the launcher.
 
 ## Targets
@@ -31,7 +31,7 @@ from the launcher.
 | Messages per invoice, steady state | 300 | 365 and 476 | **missed** |
 | Private memory | 5 MB; 150 MB with 10,000 trustlines | At most 4.3 MB at 40,000 firms; 133 MB | met, except after large batches |
 | | Flat as history grows tenfold | 2.3 to 2.4 MB at a fixed batch size; but a tenfold backlog raises the median from 2.0 to 2.8 MB | **missed** for backlogs |
-| One hub, [batch API](../docs/distributor.md#batches) | 10,000 invoices/s | 19,000 to 65,000 with up to 280 trustlines in a batch; with 1,000, one client gets 6,000 to 8,400 | **missed** for spread batches |
+| One hub, [batch API](../docs/performance.md#a-distributor) | 10,000 invoices/s | 19,000 to 65,000 with up to 280 trustlines in a batch; with 1,000, one client gets 6,000 to 8,400 | **missed** for spread batches |
 | Ten machines, faults of up to 30 s | No loss, no split, 90% | 8,250 of 8,250 saved, no split, 98.9% | met |
 | Ten machines, two outages of 240 s | Only unreachable nodes are split, and they show it | 94 splits, all at unreachable firms and shown | met in one run |
 | 1,000 machines | 90% in 120 s | Not run, because the targets for 100 machines do not hold | **missed** |

@@ -65,7 +65,7 @@ had 77 refused conversions, which the driver repeats every 20 s, and then passed
 - **Mixed releases keep P5 only within each release.** No lift starts on a trustline between them, as the changelog says. In the three mixed networks of
   `d400a2c`, lifts cancelled 31%, 32% and 44% of the sum of the cancelled debt and the circulation left over all trustlines.
 - **One network with slow disks failed the check for logged violations.** A node logged "protocol violation: the sequencer's key is blocked, so its entry is
-  refused", 0.5 s into that sequencer's key replacement. The refusal is the [intended one](../docs/keys.md#blocking), and the network passed every other check.
+  refused", 0.5 s into that sequencer's key replacement. The refusal is the [intended one](../docs/backup.md#a-stolen-or-lost-key), and the network passed every other check.
 - **One control run of `28a6c98` ended at 80.9% with no cycle left,** after all 12 nodes had returned to old ledgers. That was not traced, and is in no row above.
 
 The checker reported each of 21 corruptions of a record. It also reported lost documents in both controls: all nodes return to an old ledger, or the
@@ -333,7 +333,7 @@ No promise was broken in 190 networks of that build alone. `dee372b` then raised
 
 The list comes from the requirements and from [promises](../docs/promises.md), [api](../docs/api.md),
 [backup](../docs/backup.md), [bookkeeping](../docs/bookkeeping.md), [operations](../docs/operations.md) and
-[statements](../docs/statements.md).
+[statements](../docs/reports.md).
 
 | Promise | Check on the record |
 |---|---|

@@ -1,7 +1,7 @@
 //! The books: which invoices are paid, and the lists, statements and exports that show it.
 //!
 //! All of it derives from the ledger's confirmed entries, in a second database that can be deleted at any time.
-//! Nothing here runs on the commit path. `docs/statements.md` is the manual.
+//! Nothing here runs on the commit path. `docs/reports.md` is the manual.
 
 pub mod accounts;
 pub mod adjustments;

@@ -1,4 +1,4 @@
-//! Measures the books of a distributor with 3,000 trustlines and 600,000 invoices. `docs/distributor.md` has the steps.
+//! Measures the books of a distributor with 3,000 trustlines and 600,000 invoices. `docs/performance.md` has the steps.
 
 use std::collections::BTreeMap;
 use std::path::Path;

@@ -1,4 +1,4 @@
-//! The CSV layouts in which accounting systems import payments. `docs/accounting.md` has the source of each.
+//! The CSV layouts in which accounting systems import payments. `docs/reports.md` has the source of each.
 
 use std::collections::HashSet;
 use std::io::Write;

@@ -1,4 +1,4 @@
-//! Fault tests of the real node in the simulator. `docs/promises.md` says which test covers which promise.
+//! Fault tests of the real node in the simulator. `docs/testing.md` lists the random sets.
 
 mod answers;
 mod blocks;
