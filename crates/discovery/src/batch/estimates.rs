@@ -29,10 +29,10 @@ impl Mean {
         self.value = self.value.midpoint(f64::from(received).min(2.0 * threshold));
     }
 
-    fn update_value(&mut self) {
+    fn update_value(&mut self, own_weight: f64) {
         if !self.samples.is_empty() {
             let own_value = self.samples.iter().copied().map(f64::from).sum::<f64>() / self.samples.len() as f64;
-            self.value += OWN_MEAN_WEIGHT * (own_value - self.value);
+            self.value += own_weight * (own_value - self.value);
         }
     }
 }
@@ -99,9 +99,9 @@ impl Estimator {
             let move_median = |median: f64| median + MEDIAN_STEP.copysign(own_median - median);
             self.median = Some(self.median.map_or((own_median / unit).round() * unit, move_median));
         }
-        for mean in [&mut self.near_limit_percent, &mut self.frequent_percent, &mut self.hop_count] {
-            mean.update_value();
-        }
+        self.near_limit_percent.update_value(OWN_MEAN_WEIGHT);
+        self.frequent_percent.update_value(OWN_FREQUENT_WEIGHT);
+        self.hop_count.update_value(OWN_MEAN_WEIGHT);
     }
 
     fn find_own_median(&self) -> Option<Magnitude> {

@@ -29,8 +29,9 @@ pub const IDLE_TIMES: Range<Duration> = Duration::from_secs(200)..Duration::from
 pub const IDLE_NODE_COUNT: u8 = 128;
 pub const IDLE_BATCH_DURATION: Duration = Duration::from_secs(400);
 /// From this count on, a check ends the wait at each node that it passes. Up to twice the count, it avoids the source of the batches.
-/// That can trap it among a few nodes, so those hops do not count toward [`IDLE_NODE_COUNT`].
-pub const LOCAL_IDLE_NODE_COUNT: u8 = 32;
+/// That can trap it among a few nodes, so those hops do not count toward [`IDLE_NODE_COUNT`]. A count of 32 is reached
+/// about 150 times a day among 500 trading firms.
+pub const LOCAL_IDLE_NODE_COUNT: u8 = 62;
 /// An amount is *small* below a share of the median invoice. That share grows with the lift hops per invoice, up to this count.
 pub const SMALL_AMOUNT_SHARES: Range<f64> = 0.125..0.375;
 pub const COSTLY_HOP_COUNT: f64 = 8.0;
@@ -38,8 +39,10 @@ pub const COSTLY_HOP_COUNT: f64 = 8.0;
 pub const SAMPLE_COUNT: usize = 15;
 /// The most by which those documents, or one neighbour, move the estimated median in a batch: a quarter of a doubling.
 pub const MEDIAN_STEP: f64 = 4.0;
-/// The weight of the node's own documents in each update of an estimated mean.
+/// The weight of the node's own documents in each update of an estimated mean. One node's estimate of the frequent
+/// invoices can end the heartbeats of all, so its own count for less there.
 pub const OWN_MEAN_WEIGHT: f64 = 0.25;
+pub const OWN_FREQUENT_WEIGHT: f64 = 0.0625;
 /// Limits bind if the first percentage of the invoices is near them. Credit is *urgent* if the second is also frequent.
 pub const NEAR_LIMIT_PERCENT: f64 = 7.5;
 pub const FREQUENT_PERCENT: f64 = 10.0;
