@@ -1,8 +1,13 @@
 # 5502: Fresh seeds of the campaign that clear too little or do not end
 
-- **Status:** open, and not traced.
-- **Found by:** 1,500 seeds from 77,000,000 and 8,500 from 78,000,000 of each of five sets, on commit 27c78101. The only other failure is [5501](5501.md).
-- **Symptom:** Seeds 77,000,057, 77,000,168, 78,002,613, 78,002,707, 78,003,645, 78,003,760, 78,004,142, 78,004,276 and 78,005,936 end at 56 to 89%, as 50,001,588 did earlier. Some may be [5201](5201.md).
-  77,000,739 and 78,002,925 still have timers when they should be silent. In 78,000,620 an amount is provisional after the last cut-off.
-- **Fix:** None was tried.
-- **Test:** The tests `network_of_seed_` and `no_amount_is_provisional_after_the_last_cut_off_of_seed_78000620` are expected to fail.
+- **Status:** fixed. Six of the twelve seeds were traced; they had four causes.
+- **Found by:** 1,500 seeds from 77,000,000 and 8,500 from 78,000,000 of each of five sets.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 77,000,168, 78,003,645, 78,003,760 | Walks lifted an unfinished plan over a trustline on which the ledger could not undo it. After a lift in the other direction, or with held debt, no clearable debt covers the provisional amount, so the range of lifts shrinks with each lift | `can_undo_lifts` covers these cases, and such a trustline [waits](5201.md) like one without corrections |
+| 77,000,739 | On slow links the wait of a trustline without corrections outlasted the timeout for dead ends. Each exclusion restarted it | A waiting link is no dead end |
+| 78,002,925 | A release followed a walk around a loop at the same speed, and removed each visit before the walk returned to it | A node ends a walk that has its tag but no visit |
+| 78,000,620 | Two clocks had been a day ahead (bug 806), so the lift belonged to the next cut-off. The check exempted such a log only if it was still ahead at the end | The check uses the booking time before the cut-off |
+
+- **Test:** `final_links.rs`, `lift_cannot_be_undone_while_`, and the regression seeds. The released walk has only its seed, which any change of timing can cure.

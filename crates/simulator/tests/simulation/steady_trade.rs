@@ -23,7 +23,7 @@ const LOOPBACK: Duration = Duration::from_micros(200);
 const MAX_AMOUNT: Amount = Amount(100_000);
 /// The least share of a batch that waits as small amounts, unless limits bind.
 const MIN_HELD_PERCENT: f64 = 2.0;
-/// The longest wait of a large new cycle while trade continues, and the median wait of a small one.
+/// The longest wait of a new cycle while trade continues.
 const MAX_CYCLE_WAIT: Duration = Duration::from_mins(75);
 
 /// Returns a batch with the longest period.
@@ -117,7 +117,10 @@ fn small_amounts_do_not_wait_where_invoices_are_near_their_limits() {
         Vec::from_iter((0..12).map(|seed| [MAX_AMOUNT, Amount::MAX].map(|limit| measure_held_percent(seed, limit))));
     let mean_percent = percents.iter().map(|[percent, _]| percent).sum::<f64>() / percents.len() as f64;
     assert!(mean_percent < MIN_HELD_PERCENT / 1.5, "held percentages with and without limits: {percents:?}");
-    assert!(percents.iter().all(|[with_limits, without_limits]| with_limits < without_limits), "{percents:?}");
+    assert!(
+        percents.iter().all(|&[with_limits, without_limits]| with_limits < without_limits.min(5.0)),
+        "{percents:?}"
+    );
 }
 
 /// Returns the debt of a ring 600 s after its last invoice, while firm 0 beside it floods false batches.
@@ -272,30 +275,39 @@ fn batch_does_not_circulate_on_a_loop_that_is_slower_than_its_period() {
     assert!((0..30).all(|firm| count_messages(&simulation, firm, "batch") <= 4));
 }
 
+/// Runs 135 minutes of trade with 40 new cycles of `new_cycle_amount`, and returns the longest wait of one.
+fn measure_max_cycle_wait(firm_count: usize, new_cycle_amount: Amount, max_hop_count: f64) -> Duration {
+    let options = GenerateOptions {
+        is_backlog_cleared: true,
+        live_rate: Some(1.0),
+        live_seconds: 8100,
+        new_cycle_count: 40,
+        new_cycle_amount,
+        ..build_options(Shape::Tiers, firm_count)
+    };
+    let mut workload = generate_workload(&options).unwrap();
+    // A loop near a limit would be lifted in its first batch.
+    workload.trustlines.iter_mut().for_each(|trustline| trustline.limits = [Amount::MAX; 2]);
+    let report = run_workload(&workload, Options::default(), REST_TIMEOUT, |_| ()).unwrap();
+    let CycleReport { uncleared_count, wait_seconds } = report.new_cycles;
+    assert!(uncleared_count == 0 && wait_seconds.p50 < MAX_CYCLE_WAIT.as_secs_f64(), "{report}");
+    assert!(report.is_success() && report.silence.is_some() && report.score.percent >= 97.0, "{report}");
+    assert!(report.lifts.hops_per_live_invoice.unwrap() <= max_hop_count, "{report}");
+    Duration::from_secs_f64(wait_seconds.max)
+}
+
 #[test]
 fn new_cycles_clear_within_75_minutes_while_invoices_never_stop() {
-    for (firm_count, new_cycle_amount) in [(200, Amount(50_000)), (800, Amount(1))] {
-        let options = GenerateOptions {
-            is_backlog_cleared: true,
-            live_rate: Some(1.0),
-            live_seconds: 8100,
-            new_cycle_count: 40,
-            new_cycle_amount,
-            ..build_options(Shape::Tiers, firm_count)
-        };
-        let mut workload = generate_workload(&options).unwrap();
-        // A loop near a limit would be lifted in its first batch.
-        workload.trustlines.iter_mut().for_each(|trustline| trustline.limits = [Amount::MAX; 2]);
-        let report = run_workload(&workload, Options::default(), REST_TIMEOUT, |_| ()).unwrap();
-        let CycleReport { uncleared_count, wait_seconds } = report.new_cycles;
-        // The plan can use a small debt for a longer loop, which waits as long as its other amounts are small.
-        let seconds = if new_cycle_amount == Amount(1) { wait_seconds.p50 } else { wait_seconds.max };
-        assert!(uncleared_count == 0 && seconds < MAX_CYCLE_WAIT.as_secs_f64(), "{report}");
-        assert!(report.is_success() && report.silence.is_some() && report.score.percent >= 97.0, "{report}");
-        // Only the smaller network has busy trustlines, whose invoices share lifts.
-        let max_hop_count = if firm_count > 200 { 9.0 } else { 4.5 };
-        assert!(report.lifts.hops_per_live_invoice.unwrap() <= max_hop_count, "{report}");
-    }
+    // This network has busy trustlines, whose invoices share lifts.
+    let duration = measure_max_cycle_wait(200, Amount(50_000), 4.5);
+    assert!(duration < MAX_CYCLE_WAIT, "{duration:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 6301")]
+fn new_cycles_of_one_cent_clear_within_75_minutes_while_invoices_never_stop() {
+    let duration = measure_max_cycle_wait(800, Amount(1), 9.0);
+    assert!(duration < MAX_CYCLE_WAIT, "bug 6301: {duration:?}");
 }
 
 #[test]
