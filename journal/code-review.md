@@ -290,3 +290,31 @@ A hub with 900 trustlines on six cores of a busy machine, in three alternating r
 
 Of the fifth review's findings in loop detection, only the phase of a restarted node is fixed. The three largest: a restarted node holds its excess for 60 to 120 s even while the plan is
 still being made (92.5% instead of 97.7% at 60 s); a saturated hub may not reopen a closed link; and with unequal links a lost claim can exclude an honest link for 400 s.
+
+## Sixth review
+
+A model that wrote none of them read the changes since 15a433ea: three proofs, the changed tests, and four changes that move money.
+
+| [Proof](split-attribution.md#three-more-proofs) | Verdict |
+|---|---|
+| 5203 | Does not hold. [Without the release](unlocked-reservations.md), a debtor's announcement waits for the lift, and the brief allows that. The proof also counts the claim for P3 and not for P2. Open again |
+| 805 | Holds if no holder has received the decision. It does not hold for a late holder: the wait of 1 s is a choice, and holding back earlier documents would cost only time. That half is open again |
+| 611 | Holds for a firm that knows only its first public key. An owner who knows that it never replaced its key could refuse the forgery, but that is an option |
+
+| Changed test | Verdict |
+|---|---|
+| 515 with 6 seeds instead of 60 | Weakened: the bug struck one seed in ten |
+| Small new cycles: the median wait instead of the longest | Weakened: the manual still promises about 4,000 s |
+| Hops per invoice 4.5 instead of 4.0; held amounts near limits by their mean instead of by seed | Loosened with the new batch rules |
+| The cut-off check exempts logs that were dated ahead at its start | Justified. That is [806](bugs/806.md), which keeps its failing test |
+| The campaign's exemptions for lost entries | Justified. They apply only in the new sets, in runs in which both disks of a trustline are lost |
+| A queued hold counts as refused from the sending of the refusal | Justified: the sequencer has decided it by then |
+| An initiator's Cancel before its abort; announcements that outlast credits; invitations that change no terms | Deliberate and documented. The bookkeeping oracle lost an exemption |
+| Tokens for each route, 5101, the lost claim's exclusion, settlement times, lies of holders | Moved or rewritten, and as strict |
+
+| Change | Finding |
+|---|---|
+| The initiator's Cancel | [803](bugs/803.md) is not fixed for a clone that catches up after the reveal. Open again, with a test |
+| The dropped tail | No saved entry is dropped. The sequencer answers only once its confirmation is durable, and each run of the follower has new nonces (`refusal_on_another_disk_drops_no_saved_entry`). Not tested: the note after the drop is left out once the sequencer's quota is used up |
+| A slow node's takeover | It only releases a claim, before any reservation |
+| The debtor's reports | No counterexample by reading. The new rules lower the clearable amount, apart from the documented end after 20 days |

@@ -81,7 +81,7 @@ documented outcome only if its argument holds and the brief allows it. `protocol
 | 801, a night at the deadline | None. Deadlines that are a night apart would avoid it, at the cost of longer freezes | Allows it | Bug |
 | 801, a lift that has not aged | Holds for the restarted node, and there is none for the other two cases | Does not allow it, since the node was back in time | Bug |
 | 803, a disk copy | Holds. The second copy sees what one restored node with a cut link sees, also if its holders are beyond the cut | Has one node for each firm | Documented |
-| 803, clones of a running initiator | No longer holds. It needed an early verdict to release the other edges, which an unlock now does without one | The same | [Fixed](bugs/803.md) |
+| 803, clones of a running initiator | No longer holds. It needed an early verdict to release the other edges, which an unlock now does without one | The same | [Partly fixed](bugs/803.md) |
 | 804, an aborted edge | Holds. P1 lets either end refuse any entry, and one edge of the loop must commit before the others | Promises P3 against failures, and a firm chooses its partners | Documented |
 | 804, backdating | Rests on old ledger versions, so it proves nothing about other protocols | | Bug |
 | 806, a frozen loop | Holds, by the two runs above | Allows two deadline periods | Documented |
@@ -89,6 +89,8 @@ documented outcome only if its argument holds and the brief allows it. `protocol
 | 806, two wrong clocks | None. The bug's file names a fix | | Bug |
 
 ### Three more proofs
+
+Their [second reading](code-review.md#sixth-review) accepts 611 and the first half of 805. The rest are open bugs.
 
 | Case | The brief | Test of the outcome |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A liar's late commit on paid debt leaves a claim over the limit
 
-**Status:** A [documented outcome](../split-attribution.md#second-reading-of-the-proofs). It is the price of [unlocking](../unlocked-reservations.md).
+**Status:** Open; [its proof does not hold](../code-review.md#sixth-review). It is the price of [unlocking](../unlocked-reservations.md).
 
 **Found by:** The design of unlocks (by a model).
 
@@ -11,6 +11,7 @@ an overpayment. Where the opposite limit has no room, the debtor has a signed cl
 
 **Fix:** None. No money is lost while the overpaid firm pays it back or invoices again.
 
-**Test:** `late_commit_on_paid_debt_leaves_a_signed_claim_until_the_limit_has_room`.
+**Test:** `late_commit_on_paid_debt_changes_no_net_balance` is expected to fail. The present outcome is asserted by
+`late_commit_on_paid_debt_leaves_a_signed_claim_until_the_limit_has_room`.
 
 **Cost:** None.

@@ -213,3 +213,19 @@ fn clones_of_a_running_initiator_that_each_reach_one_neighbour_settle_both_edges
     let outcomes = [upstream_clone.settlements[&UPSTREAM], downstream_clone.settlements[&DOWNSTREAM]];
     assert_eq!(outcomes[0], outcomes[1], "the firm is split");
 }
+
+/// The original stops after its reveal. Its clone, a snapshot with memory, gets the reservation in its catch-up.
+#[test]
+#[should_panic(expected = "bug 803")]
+fn clone_of_an_initiator_that_catches_up_after_the_reveal_settles_both_edges_alike() {
+    let [mut original, mut clone] = [0, 0].map(Fixture::start_lift);
+    clone.disconnect_links(&[UPSTREAM, DOWNSTREAM]);
+    original.reserve_edge(UPSTREAM);
+    assert!(original.get_signals().iter().all(|signal| matches!(signal, Some(Reveal(_)))));
+    clone.run_for(REVEAL_TIMEOUT);
+    clone.reserve_edge(UPSTREAM);
+    clone.connect_links(&[UPSTREAM, DOWNSTREAM]);
+    [UPSTREAM, DOWNSTREAM].into_iter().for_each(|link| clone.receive_signal(link, original.build_commit()));
+    let outcomes = [UPSTREAM, DOWNSTREAM].map(|link| clone.settlements[&link]);
+    assert_eq!(outcomes[0], outcomes[1], "bug 803: an edge aborts although both neighbours have committed");
+}

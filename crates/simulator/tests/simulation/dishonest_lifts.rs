@@ -251,9 +251,8 @@ fn documents_do_not_wait_for_an_unlocked_reservation() {
     assert!(ring.find_reservation(2).is_some());
 }
 
-/// The excess is a signed claim that enters the balance once the limit has room.
-#[test]
-fn late_commit_on_paid_debt_leaves_a_signed_claim_until_the_limit_has_room() {
+/// Commits an unlocked lift after node 3 has paid its debt to node 2. Returns the net debts before the commit.
+fn commit_after_payment() -> (Ring, Vec<Amount>) {
     let (mut ring, secret) = start_attack();
     let ([creditor, debtor], now) = ([2, 3].map(|position| ring.get_firm(position)), ring.simulation.get_time());
     ring.simulation.switch_clearing(false);
@@ -269,6 +268,20 @@ fn late_commit_on_paid_debt_leaves_a_signed_claim_until_the_limit_has_room() {
     let commit = Signal::Decided(Verdict::Commit(secret), None);
     send_signal(&mut ring, now, [0, HOP_COUNT - 1], secret.get_lift_id(), commit);
     ring.simulation.run_for(SECOND);
+    (ring, earlier_net_debts)
+}
+
+#[test]
+#[should_panic(expected = "bug 5203")]
+fn late_commit_on_paid_debt_changes_no_net_balance() {
+    let (ring, earlier_net_debts) = commit_after_payment();
+    assert_eq!(list_net_debts(&ring), earlier_net_debts, "bug 5203: the claim of node 3 is outside its balance");
+}
+
+#[test]
+fn late_commit_on_paid_debt_leaves_a_signed_claim_until_the_limit_has_room() {
+    let (mut ring, earlier_net_debts) = commit_after_payment();
+    let [creditor, debtor] = [2, 3].map(|position| ring.get_firm(position));
     let view = ring.simulation.get_view(creditor, debtor);
     assert_eq!(view.record.state.get_debt(view.side) + view.record.state.get_over_limit_amount(view.side), DEBT);
     assert!(ring.simulation.summarize_logs().iter().all(|summary| summary.violations.is_empty()));

@@ -352,6 +352,34 @@ fn sequencer_drops_a_tail_with_a_proposal_that_its_copy_has_refused() {
     }
 }
 
+/// The follower returns to a disk from before a refusal, saves that invoice, and returns to the disk with the refusal.
+#[test]
+fn refusal_on_another_disk_drops_no_saved_entry() {
+    let mut attack = Attack::new(Side::Sequencer);
+    let (sequencer, follower) = (attack.attacker, attack.victim);
+    let earlier_backup = attack.simulation.take_backup(follower);
+    for entry in attack.collect_proposals() {
+        let Origin::Follower { nonce, .. } = entry.origin else { unreachable!() };
+        let rejection = Rejection::Invalid("refused".into());
+        attack.send_messages(vec![LedgerMessage::Reject { nonce, rejection }.into()]);
+    }
+    let mut simulation = attack.simulation;
+    simulation.run_for(SECOND);
+    let later_backup = simulation.take_backup(follower);
+    simulation.start_fault(FaultKind::Crash(follower, CrashKind::OldDisk(earlier_backup)), SECOND);
+    simulation.run_for(10 * SECOND);
+    simulation
+        .withhold_messages(follower, |_, message| matches!(message, Message::Ledger(LedgerMessage::Acknowledge(_))));
+    assert_eq!(simulation.post_document(follower, sequencer, build_invoice("2", Amount(100))), SAVED);
+    let head = simulation.get_view(follower, sequencer).record.state.head;
+    simulation.start_fault(FaultKind::Crash(follower, CrashKind::OldDisk(later_backup)), SECOND);
+    simulation.run_for(SECOND / 2);
+    simulation.set_interceptor(follower, None);
+    simulation.run_for(10 * SECOND);
+    let has_invoice = simulation.get_disk(sequencer).read_entries(LinkId(0), 1).any(|stored| stored.get_head() == head);
+    assert!(has_invoice, "the sequencer has dropped a saved invoice");
+}
+
 const APPROVAL_LIMIT: Amount = Amount(100);
 
 /// Returns a victim with [`APPROVAL_LIMIT`], and one invoice of that amount for each of the last ten days.

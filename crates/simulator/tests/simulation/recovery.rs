@@ -168,6 +168,23 @@ fn restored_node_saves_nothing_until_half_of_its_holders_have_answered_or_its_ow
     }
 }
 
+/// All three holders have the withdrawal, and return 10 s after the owner.
+#[test]
+#[should_panic(expected = "bug 805")]
+fn rollback_does_not_undo_a_withdrawal_that_late_holders_have() {
+    let mut simulation = build_network(0);
+    simulation.start_fault(FaultKind::Crash(CUSTOMER, CrashKind::Kill), MINUTE);
+    simulation.run_for(10 * SECOND);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("withdrawn", CENT)), QUEUED);
+    let backup = simulation.take_backup(OWNER);
+    withdraw_document(&mut simulation, CUSTOMER, "withdrawn");
+    simulation.run_for(3 * SECOND);
+    simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::OldDisk(backup)), MINUTE);
+    HOLDERS.iter().for_each(|&firm| simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), 70 * SECOND));
+    simulation.run_for(HOUR);
+    assert!(list_invoices(&simulation, CUSTOMER, OWNER).is_empty(), "bug 805: the withdrawn invoice is saved");
+}
+
 #[test]
 fn restored_node_whose_holders_have_lost_the_record_waits_for_its_owner() {
     let mut simulation = build_network(0);
