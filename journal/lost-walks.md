@@ -1,7 +1,7 @@
 # Lost walks
 
 A firm that drops probes strands every planned loop through it. With 1% of 300 firms doing so, trade ended at 36%.
-[Batches](../docs/batches.md#failing-and-dishonest-peers) has the rules. All figures are from the simulator.
+[Loop detection](../docs/discovery.md#failing-and-dishonest-peers) has the rules. All figures are from the simulator.
 
 Commit fe30fcd excluded a link once eight walks had expired behind it. It also excluded honest links, left `narrow-rivers` at 10.6%, and was removed.
 

@@ -1,15 +1,21 @@
 # Lifts abort without end behind a slow disk
 
-**Status:** partly fixed
+**Status:** Fixed for syncs of up to 20 s, the slowest that were tested.
 
 **Found by:** earlier journal entries, written by models, and fresh campaign seeds.
 
-**Symptom:** Seeds 81002518 and 91001629 exceeded a million frames.
+**Symptom:** With syncs of 4 s for days, a lift was retried every 400 s. After longer reveal timeouts for retried lifts, loops with syncs of over 8 s still missed P5.
 
-**Cause:** In both, a disk took almost 4 s for each sync for days. A lift needs two or three of them, but its reveal timeout follows the claim, which waits for no disk. So it aborted, and was retried every 400 s.
+**Cause:** The initiator learned of a slow disk elsewhere on its loop only from failures, and it took five of them to reach a long timeout. The claim also expired at the nodes
+behind that disk before its reservation arrived.
 
-**Fix:** From the third failure on its first link, a lift gets a reveal timeout of 12 s. A ring of eight with syncs of 3.9 s then clears within 115 s in six of six runs; one of them took 1,936 s before. With 18 s, syncs of 5 s cleared too, but edges stayed reserved for 21 s, which an existing test forbids. A second stage gives 40 s once the link has been suspended for over 60 s, which takes about five failures. A disk that needs only the first stage rarely gets there on one ring, but can where several loops share it. Syncs of 5, 6.5 and 8 s then clear in 13 of 13 runs each, and of 9 s in 12. **Open:** slower disks. Their attempts and the pauses between them exceed the 600 s, and each further stage holds the other firms' edges longer.
+**Fix:** The node that knows decides. One whose last two syncs took a second or more, and over twice as long as those of a claim's origin, ends that claim and initiates the lift itself. Its claim
+carries its sync time, and lives four syncs longer.
 
-**Test:** `stale_state::loop_through_a_slow_disk_clears_instead_of_aborting_for_good`, and both seeds in `campaign::regression_seeds_of_p5_and_of_endless_traffic_break_no_promise`. `stale_state::loop_through_a_very_slow_disk_clears` failed before the second stage. `open_clearing_bugs::loop_through_a_disk_with_syncs_of_twenty_seconds_clears` is expected to fail.
+The first form only scheduled that node's walk. A foreign walk that circled through it reset the timer each time, so 4 campaign seeds sent millions of claims. The node now starts its walk at once, ends the
+others meanwhile, and passes claims on for 30 s if no lift follows.
 
-**Cost:** A retried lift can hold its edges for 6 s longer, and for 34 s longer after five failures. [514](514.md) has the campaign seeds that show it, and why the second stage stays.
+**Test:** `loop_through_a_disk_with_syncs_of_twenty_seconds_clears` failed before. Only the campaign found the endless claims, in about one seed of 1,000; two directed
+scenarios did not reproduce them. 2,400 seeds of it pass since.
+
+**Cost:** One more walk for each such lift. A dishonest origin can make its claim hold a plan for 120 s longer.

@@ -1,6 +1,6 @@
 # False positive levels stop clearing in trade
 
-**Status:** partly fixed
+**Status:** ended by the [scores of stalled links](../stalled-links.md), which has the rate of misses. The rest describes release 0.4.0, where it was partly fixed.
 
 **Found by:** earlier journal entries, written by models.
 

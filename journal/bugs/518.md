@@ -1,6 +1,6 @@
 # A pause during the claim extends the release after a later failure
 
-**Status:** Fixed for one pause. Open for a pause during the walk and a second one during the claim.
+**Status:** Fixed for one pause during the walk and one during the claim. Pauses of several nodes during both count as a slow loop.
 
 **Found by:** An independent test of the core on real processes (by a model): the reproduction `pause_during_claim_extends_stall`.
 
@@ -16,10 +16,13 @@ beyond the first. Pinging from the unextended timeout on would end both parts, b
 For several pauses, the receiver of a claim whose frame had waited for over 1 s refused it. That stopped loops with recurring pauses
 for good, and was undone ([531](531.md)).
 
+A claim now carries the longest time for which one node has left it unread, and the initiator subtracts that. A slow loop delays it at several hops, so no claim
+is refused, and a loop with recurring pauses keeps most of its extension.
+
 A first edge whose lifts have failed three times still gets a timeout of 12 s ([511](511.md)), which also exceeds the 10 s.
 
 **Test:** `pause_during_the_walk_or_the_claim_does_not_delay_the_release_after_a_failure` failed before.
 `slow_links_beyond_the_first_extend_the_reveal_timeout` keeps the extension.
-`pauses_during_both_the_walk_and_the_claim_do_not_delay_the_release_after_a_failure` is expected to fail.
+`pauses_during_both_the_walk_and_the_claim_do_not_delay_the_release_after_a_failure` failed before the subtraction.
 
 **Cost:** A loop that becomes slow between its walk and its claim can abort once more. Not measured.

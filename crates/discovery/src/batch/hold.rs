@@ -8,6 +8,8 @@ use sinbrook_ledger::{Amount, Time};
 #[derive(Debug, Default)]
 pub struct Hold {
     pub end: Time,
+    /// Until when nothing waits at this node, because the nodes near it are idle. Other nodes may still wait.
+    pub local_idle_end: Time,
     /// Walks skip pending amounts below this, and until the hold ends old excess stops up to it.
     pub small_amount: Amount,
     /// From this time on, the walks' threshold halves in each `half_life`, so that large loops go first.

@@ -39,8 +39,6 @@ pub struct BatchScheduler {
     /// The time of the node's last document, and until when small amounts do not wait because the network is idle.
     document_at: Time,
     idle_end: Time,
-    /// Until when they do not wait at this node alone, because the nodes near it are idle.
-    local_idle_end: Time,
     /// The link on which the last batch has arrived.
     source: Option<LinkId>,
     /// The last time at which a link has come up, and with it debt that can wait.
@@ -175,12 +173,12 @@ impl BatchScheduler {
         if now - self.document_at < IDLE_TIMES.start || now < self.idle_end {
             return;
         }
-        if self.local_idle_end <= now {
+        if context.hold.local_idle_end <= now {
             if context.hold.end <= now {
                 return;
             }
             if hop_count >= LOCAL_IDLE_NODE_COUNT {
-                self.local_idle_end = now + IDLE_BATCH_DURATION;
+                context.hold.local_idle_end = now + IDLE_BATCH_DURATION;
                 (context.hold.end, context.hold.descent_start) = (now, context.hold.descent_start.min(now));
                 self.handle_idle_check(context, 0);
             }
@@ -279,11 +277,11 @@ impl BatchScheduler {
             context.planner.start_batch(now);
             context.delay_walks(self.period / 4);
         }
-        if self.idle_end.max(self.local_idle_end) <= now {
+        if self.idle_end.max(context.hold.local_idle_end) <= now {
             self.start_hold(context, now, batch.kind == BatchKind::Idle);
         }
         if batch.kind == BatchKind::Idle {
-            self.idle_end = now + IDLE_BATCH_DURATION;
+            (self.idle_end, context.hold.local_idle_end) = (now + IDLE_BATCH_DURATION, now);
         }
         let (period_ms, estimates) = (self.period.as_millis() as u32, self.estimator.get_estimates());
         let batch = Batch { period_ms, estimates, size_sketch: context.planner.size_sketch, ..batch };

@@ -79,9 +79,10 @@ fn has_had_batch(context: &Context) -> bool {
     context.hold.end != Time::default()
 }
 
-/// Returns the time until which the node itself makes excess or walks wait.
+/// Returns the time until which the node knows that excess or walks wait.
 fn get_wait_end(context: &Context) -> Time {
-    context.hold.end.max(context.planner.get_negligible_end()).max(context.get_search_time())
+    let hold_end = context.hold.end.max(context.hold.local_idle_end);
+    hold_end.max(context.planner.get_negligible_end()).max(context.get_search_time())
 }
 
 impl Search {
