@@ -59,9 +59,6 @@ impl Allocator<'_> {
                 limits.debited += share_amount.min(old.remainder - remainder)
             });
         }
-        if self.rules >= EntryRules::Version8 {
-            self.end_old_reports(creditor);
-        }
     }
 
     /// Applies what follows from a payment that has paid its named `invoices`, and has `excess` left.

@@ -163,13 +163,14 @@ impl Allocator<'_> {
         });
     }
 
-    /// The creditor of a typed account need never post a day. Each of its credits then attests the days that are over
-    /// [`MAX_POSTED_AGE_DAYS`] old, which ends the debtor's debits, and its announcements beyond their invoices.
-    pub(super) fn end_old_reports(&mut self, creditor: Side) {
+    /// The creditor of a typed account need never post a day. Its latest credit then attests the days over
+    /// [`MAX_POSTED_AGE_DAYS`] before its date, which ends the debtor's debits, and its announcements beyond their invoices.
+    pub fn end_old_reports(&mut self, creditor: Side) {
         let (debtor, today) = (creditor.get_opposite(), self.booked_at.get_date());
         let account = self.items.find_account(creditor).filter(|account| account.never_posts_days());
         let Some(account) = account.filter(|_| !self.author.is_scan_quota_used(today)) else { return };
-        let is_attested = |day: Date| day.add_days(MAX_POSTED_AGE_DAYS) < today;
+        let last_date = self.items.last_credit_dates[creditor];
+        let is_attested = |day: Date| Some(day.add_days(MAX_POSTED_AGE_DAYS)) < last_date;
         if account.pending_counts[debtor] > 0 {
             self.scan_rows(Queue::Pending(creditor), |allocator, _, row| {
                 let record = row.into_pending_record().filter(|record| record.get_issuer() == debtor);

@@ -161,6 +161,10 @@ impl DocumentRules<'_> {
         let today = self.entry.booked_at.get_date();
         let last_date = &mut self.state.items.last_credit_dates[self.issuer];
         *last_date = Some(self.document.get_date().map_or(today, |date| date.min(today))).max(*last_date);
+        if self.entry.rules >= EntryRules::Version8 {
+            let creditor = self.issuer;
+            self.get_allocator().end_old_reports(creditor);
+        }
         Ok(())
     }
 

@@ -248,6 +248,9 @@ impl Account {
             // [`ImportAudit`](super::imports::ImportAudit) has the amounts of a log with other documents.
             _ => {}
         }
+        if matches!(document.get_kind(), DocumentKind::Payment | DocumentKind::CreditNote) {
+            self.items[issuer].cut_old_announcements(document.get_date());
+        }
     }
 
     fn apply_settings(&mut self, issuer: Side, settings: Vec<Setting>) {

@@ -44,6 +44,7 @@ pub(super) struct OpenItems {
     is_version_8: bool,
     /// An announcement has exceeded its invoice, so the debtor's holds beyond an invoice count against the others.
     deducts_excess_holds: bool,
+    last_credit_date: Option<Date>,
 }
 
 impl Share {
@@ -215,14 +216,15 @@ impl OpenItems {
                 self.pay_item(key, i128::MAX, &mut rest);
             }
         }
-        self.cut_old_announcements();
         rest
     }
 
-    /// Cuts each announcement that is 20 days old down to its invoice.
-    fn cut_old_announcements(&mut self) {
+    /// Follows a credit with `date`, and cuts each announcement that precedes the latest one by 20 days down to its invoice.
+    pub fn cut_old_announcements(&mut self, date: Option<Date>) {
+        let today = self.now.get_date();
+        self.last_credit_date = self.last_credit_date.max(Some(date.unwrap_or(today).min(today)));
         let mut keys = Vec::new();
-        for share in self.shares.iter_mut().filter(|share| share.date.add_days(20) <= self.now.get_date()) {
+        for share in self.shares.iter_mut().filter(|share| Some(share.date.add_days(20)) <= self.last_credit_date) {
             let remainder = self.open[&share.key].remainder;
             keys.extend((share.amount > remainder).then_some(share.key));
             share.amount = share.amount.min(remainder);

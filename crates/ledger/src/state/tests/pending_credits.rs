@@ -158,9 +158,13 @@ fn debtor_report_on_a_typed_account_lasts_until_a_credit_of_20_days_later() {
         log.issue_valid(BUYER, report);
         log.issue_valid(SELLER, build_credit_note(100, Some("A")));
         assert_eq!((log.get_debt(), log.replay.state.get_set_off_time()), ([200, 100], None));
+        log.set_day(125);
         for (day, expected) in [(119, [190, 90]), (120, [180; 2])] {
-            log.set_day(day);
-            log.issue_valid(SELLER, build_payment(10, &["B"], None));
+            let (invoices, value_date) = (list_numbers(&["B"]), Some(Date(day)));
+            log.issue_valid(
+                SELLER,
+                DocumentBody::Transfer { amount: Amount(10), invoices, announcement: None, value_date },
+            );
             assert_eq!(log.get_debt(), expected);
         }
     }
