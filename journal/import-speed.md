@@ -40,7 +40,25 @@ The figures of this table are for 200 customers, one run each.
   stayed in that thread's arena: 47 MB there beside 51 MB in its own.
 - The guess that the planner dominates a repeat was wrong: 1.8 of 4.9 s were the books catching up with the first import.
 
-## Results
+## A second profile
+
+| Change | Why |
+|---|---|
+| Large blocks are mapped, and the heap is trimmed after a file's plan | The parser's freed memory stayed resident. This needs glibc; the releases use musl, which is not measured |
+| A bank statement is planned on the thread for files | It delayed other invoices |
+| An exact spelling or a buffered item ends a look-up, and announcements have an index | Each look-up in SQLite is a read transaction of its own |
+
+| One run each, profile `profiling` | Load | First: wall, CPU, resident | Repeat: wall, CPU | Other invoices: p50, p99 |
+|---|---|---|---|---|
+| Export, 3,000 customers, before | 38 | 8.1 s, 10.8 s, 174 MB | 1.7 s; 180 MB | 18 ms, 31 ms |
+| Export, after | 95 to 130 | 18.8 s, 12.7 s, 138 MB | 3.4 s, 2.8 s; 153 MB | |
+| Bank statement of 99,000 rows, 100 customers, before | 80 | 32.3 s, 26.1 s, 320 MB | 11.0 s, 6.8 s | 28 ms, 186 ms |
+| Bank statement, 3,000 customers, after | 130 | 37.8 s, 22.0 s, 252 MB | 8.6 s, 5.6 s | 15 ms, 137 ms |
+
+The loads differ, so only the memory can be compared, and 13 MB of its gain come from other changes. What remains for a bank statement are the
+look-ups, 5.9 s for the books in the background, and a report with every row.
+
+## Results of the first profile
 
 | Run | First import: wall, CPU | Repeat: wall, CPU | Private, resident peak | Other invoices: p50, p99 |
 |---|---|---|---|---|

@@ -39,13 +39,11 @@ log's lifts, which do not come from the same report.
 | After that fix, two opposite credits cancelled in steps of their difference, one entry each. The ledger's property test found it | 1 of 28,000 runs | Typed credit is no longer deducted from the opposite credit |
 | A credit note that a limit had refused was later answered as saved, and never booked | 1 of 1,500 | It counts as absorbed only if a statement has its day. Another tester found it too |
 | A queued decision about a bank row was refused, because an earlier queued payment had ended the announcement that it quoted | 1 of 5,000 | Such a payment ignores the ended announcement |
-| On an account without a posted day, other money that closes the announced invoice ends the announcement while its transfer is on its way | 3 of 1,500 | **Open**, bug 5301 |
-| The debtor announces one part payment of an invoice and reports another as a debit. A false export deducts only one, which counts for both reports | 1 of 32,500 | **Open**, bug 5302. It was found after the code freeze |
+| On an account without a posted day, other money that closes the announced invoice ends the announcement while its transfer is on its way | 3 of 1,500 | Bug 5301 |
+| The debtor announces one part payment of an invoice and reports another as a debit. A false export deducts only one, which counts for both reports | 1 of 32,500 | Bug 5302 |
 
-Bug 5301 is the behaviour of 0.4.0 for typed accounts. A payment that closes an announced invoice without quoting the announcement is usually that money, and no
-input says when it is not. Keeping the hold would stop clearing after each such payment until the debtor releases it. For a credit note the hold could stay, which I did
-not change. The oracle therefore forgets a debtor's report on such an account at the next booked credit, and after the documented 14 days. With `is_strict` it does not,
-and `debtor_report_outlasts_other_credits_without_a_posted_day` is expected to fail. One posted day ends this limit.
+Bugs 6104 and 6105 appeared in 35,000 seeds once the oracle was strict. It had forgotten a debtor's report on a typed account at the next credit and after
+14 days. A second reader removed that, and two more excuses: a dispute now ends only once its credit is reported, and an unlocked lift excuses only its own amount.
 
 The oracle or the owner was wrong in these cases:
 
@@ -53,6 +51,7 @@ The oracle or the owner was wrong in these cases:
 - A dispute lowers the account's bound only as far as that bound has its invoice: not if no export lists it, and not by what a false export has added.
 - A payment of several invoices bounds each of them only while it is pending. This was so from the start, because a source may allocate it in another way.
 - An export that omits an invoice dated after its posted day has not lowered it, so a later listing needs no approval (4 of 32,500).
+- A lift on processes can precede news of the same day. If no other debt is clearable, its provisional amount then pays the invoice of that news (seed 700000013).
 - The owner matched a question to the wrong one of two equal events, and recorded an import's own pending credit.
 
 ## The ledger's open limits, as a second reader

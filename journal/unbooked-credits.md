@@ -22,14 +22,14 @@ They were compared by reasoning and by the scenarios, and not by a model.
 | Without `books`, a cap never ends | Payments lower a cap too, so the one that explains it would be deducted twice for good. So would a set-off that the file has booked, since only a statement has S |
 | With `typed`, each bank credit is a question | A firm that types its payments would dismiss every row by hand, and a change to `bank` could no longer book them |
 | A warning, or a stop for `--yes` | A daily script ignores the first, and one old row would stop all customers' days |
-| Compare the sums of reductions and payments | That is the matching of 0.4.0 |
-| **Ask if no entry at all can be that money** | Chosen. An entry can be if it was made since the row's or the invoice's date, and does not name only other invoices. It needs no new entry type, and `record` is the way out |
+| Book or end news by matching amounts | That is the design of 0.4.0, in which a wrong match moved money |
+| Ask if no entry at all can be that money | The first choice. Any unnamed payment then let the day end the news (bug 5101) |
+| **Ask about what the booked amounts do not cover** | Chosen. Each cent covers news once, if its date and its invoices allow that. A wrong match only adds or omits a question. It needs no new entry type |
 
 ## What it costs and leaves
 
 - A payer that names the wrong invoice now causes a question, which the owner dismisses (the scenario of bugs 229 and 664).
-- Any unnamed payment still lets the day end the news (bug 5101). The check catches the firm that never enters anything, and not the
-  single forgotten payment of a busy account.
+- Other money that covers the amount, or a set-off that the file may have booked, still lets the day end the news. A true attestation has the same inputs.
 - Each posted day reads the open invoices of an account once more. That was not timed.
 
 ## Found by the same test

@@ -1,10 +1,12 @@
-# 5101: An attested day ends the hold of a reduced row beside unrelated money
+# 5101: An attested day ended the hold of a reduced row beside unrelated money
 
-- **Status:** open.
+- **Status:** fixed.
 - **Found by:** an independent test of the bookkeeping (a model).
 - **Symptom:** With `bank` or `typed`, a file shows 600 of 1,000 as open, and the cash payment of 400 is never entered. A transfer of 100
-  that names no invoice is. The next attested day makes the paid 400 clearable.
-- **Cause:** The attestation is false, and the check for that asks only if no entry at all can be the missing money.
-- **Fix:** None. To tell the two apart needs a comparison of amounts; [unbooked-credits.md](../unbooked-credits.md) has the options.
-- **Test:** Expected to fail: `reduced_row_stays_out_of_set_offs_beside_other_money`.
-- **Cost:** None.
+  that names no invoice is. The next attested day made the paid 400 clearable.
+- **Cause:** The check of an attested day asked only if no entry at all could be the missing money.
+- **Fix:** Each booked cent covers news once, and what is not covered is a question. The amounts book nothing. Other money of the same
+  amount still passes, because the inputs then equal those of a true attestation. See [unbooked-credits.md](../unbooked-credits.md).
+- **Test:** `reduced_row_stays_out_of_set_offs_beside_other_money`, `posted_day_ends_news_of_money_only_if_enough_is_booked`. The model
+  generates no reduced rows for these sources.
+- **Cost:** A reduction that is not money, such as a discount without a credit note, is a question.

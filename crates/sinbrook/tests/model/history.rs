@@ -404,6 +404,10 @@ impl<'a> History<'a> {
         highest.opposite_claims += (view.unlocked - old_unlocked).max(0);
         highest.check_set_offs(baseline, view)?;
         if !view.has_reservation {
+            // A provisional amount precedes this news. If nothing is clearable beside it, it may pay what it has cancelled.
+            if view.provisional > 0 && view.clearable == 0 {
+                bounds.invoices = std::mem::take(&mut highest.invoices);
+            }
             (*baseline, *highest) = (view.clone(), bounds);
         }
         Ok(())

@@ -49,7 +49,7 @@ pub struct Bounds {
     pub total: Cents,
     /// The debtor's own credit and provisional amount on the opposite account, which are claims of the creditor too.
     pub opposite_claims: Cents,
-    invoices: Vec<Cents>,
+    pub invoices: Vec<Cents>,
 }
 
 impl Oracle {
