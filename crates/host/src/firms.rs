@@ -43,30 +43,36 @@ pub fn add_firm(
 }
 
 /// Creates a firm for the invitation `invitation_id` of the firm `inviter`, and returns its set-up link. A repeat returns
-/// the same link, which works once.
+/// the same link, which works once. The inner error is a refusal for the client. The outer one can name paths of the
+/// server, so it is only for the log.
 pub(crate) fn add_invited_firm(
     directory: &HostDirectory,
     inviter: &str,
     invitation_id: &str,
     name: &str,
-) -> anyhow::Result<String> {
+) -> anyhow::Result<Result<String, String>> {
     let lock = directory.lock_commands()?;
     let charged_to = directory.read_firm(inviter)?.invitation.map_or(inviter.into(), |record| record.charged_to);
     let mut invited_count = 0;
     for id in directory.list_ids()? {
         let Ok(FirmSettings { invitation: Some(record), .. }) = directory.read_firm(&id) else { continue };
         if (&*record.inviter, &*record.id) == (inviter, invitation_id) {
-            return Ok(record.setup_link);
+            return Ok(Ok(record.setup_link));
         }
         invited_count += usize::from(record.charged_to == charged_to);
     }
     let limit = directory.settings.max_invited_firms;
-    ensure!(invited_count < limit, "the invitations of this firm have reached the host's limit of {limit} new firms");
+    if invited_count >= limit {
+        return Ok(Err(format!("the invitations of this firm have reached the host's limit of {limit} new firms")));
+    }
     let inviter_config = Config::load(&directory.get_firm_path(inviter))?;
     let config = Config::new(name, &inviter_config.currency, inviter_config.api_address);
+    if let Err(message) = config.validate() {
+        return Ok(Err(message));
+    }
     let record =
         InvitationRecord { inviter: inviter.into(), id: invitation_id.into(), charged_to, setup_link: String::new() };
-    create_firm(directory, &lock, None, config, Some(record))?.setup_link.context("the firm has no set-up link")
+    create_firm(directory, &lock, None, config, Some(record))?.setup_link.map(Ok).context("the firm has no set-up link")
 }
 
 fn create_firm(
@@ -244,8 +250,8 @@ pub fn export_firm(
         !parent.is_some_and(|path| path.starts_with(&directory.path)),
         "write the export outside the host directory"
     );
-    apply_settings(directory, id, &FirmSettings { stopped: true, ..settings.clone() })?;
     let write_export = || {
+        apply_settings(directory, id, &FirmSettings { stopped: true, ..settings.clone() })?;
         let phrase = RecoveryPhrase::load(&data_directory)?;
         write_backup_file(&data_directory, path, Encryption::ForMove)?;
         let check =

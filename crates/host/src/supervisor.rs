@@ -233,9 +233,13 @@ impl Supervisor {
                     let Ok(permit) = creation_permit.clone().try_acquire_owned() else { continue };
                     let (directory, inviter) = (self.directory.clone(), firm.id.clone());
                     tokio::task::spawn_blocking(move || {
-                        let result = add_invited_firm(&directory, &inviter, &invitation_id, &name);
+                        let result =
+                            add_invited_firm(&directory, &inviter, &invitation_id, &name).unwrap_or_else(|error| {
+                                tracing::error!(firm = inviter, "cannot create an invited firm: {error:#}");
+                                Err("the host cannot create a firm now; ask its operator".into())
+                            });
                         drop(permit);
-                        Channel::new(reply_socket)?.send_message(&result.map_err(|error| error.to_string()), None)
+                        Channel::new(reply_socket)?.send_message(&result, None)
                     });
                 }
                 (_, None) => {}

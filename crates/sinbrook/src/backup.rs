@@ -25,7 +25,9 @@ pub const CONFIRMATION_NOTE: &str = "The node takes its later settings from the 
 pub fn describe_move(new_key: PublicKey) -> String {
     format!(
         "The move has replaced the firm's key, tokens and logins. The new key is {new_key}\nGive it to each trading \
-         partner in person or by telephone, for `sinbrook approve-key`. Their trustlines wait until then."
+         partner in person or by telephone, for `sinbrook approve-key`. Their trustlines wait until then. \
+         A partner that has no open port, or has moved too, also runs `sinbrook dial` with one of this firm's \
+         `sinbrook addresses`."
     )
 }
 

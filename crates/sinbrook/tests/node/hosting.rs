@@ -297,6 +297,22 @@ fn move_replaces_the_secrets_and_needs_no_wait_for_exports() {
 }
 
 #[test]
+fn firm_runs_again_after_its_host_is_killed_during_an_export() {
+    let mut host = TestHost::launch();
+    host.add_firm("Mill");
+    let pid = host.get_pid("mill");
+    kill_process(pid, Signal::STOP).unwrap();
+    let read_status = || fs::read_to_string(format!("/proc/{}/status", pid.as_raw_pid())).unwrap();
+    wait_until("the mill is paused", || read_status().contains("State:\tT"));
+    let mut export = OwnedProcess(host.build_command(&["export", "mill"]).stderr(Stdio::null()).spawn().unwrap());
+    wait_until("the host has sent SIGTERM", || read_status().contains("ShdPnd:\t0000000000004000"));
+    host.process = None;
+    assert_eq!(export.0.wait().unwrap().code(), Some(1));
+    host.start();
+    assert_eq!(host.get_firm("mill")["state"], "running");
+}
+
+#[test]
 fn single_node_moves_to_a_host_without_its_paths_and_ports() {
     let (mut host, backups) = (TestHost::launch(), tempfile::tempdir().unwrap());
     let mut node =
@@ -401,4 +417,12 @@ fn invitations_create_one_firm_each_up_to_the_limit_of_their_first_inviter() {
     assert_eq!(create_firm("mill-2.", &invite(&host.open_firm("mill-2"))).0, 200);
     assert!(create_firm("mill-3.", &invite(&host.open_firm("mill-3"))).1.contains("limit of 2"));
     assert_eq!(create_firm("farm.", &invite(&farm)).0, 200);
+
+    // This route needs no token, so its errors name no path of the server.
+    let root_path = host.root.path().to_str().unwrap();
+    let (status, text) = create_firm("farm.", &invite(&farm).replace("\"Mill\"", "\"\""));
+    assert!(status == 422 && text.contains("name must") && !text.contains(root_path), "{text}");
+    fs::write(host.directory.join("staging"), "").unwrap();
+    let (status, text) = create_firm("farm.", &invite(&farm));
+    assert!(status != 200 && text.contains("operator") && !text.contains(root_path), "{text}");
 }
