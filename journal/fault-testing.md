@@ -49,6 +49,29 @@ These remained; [6202](bugs/6202.md) and [6203](bugs/6203.md) have since fixed t
   returns: 6 of 10 trials, and 0 of 5 without the jump. We take the jump for a pause of every node, which is more than one failure.
   The likely cause is that a recovered lift only passes unlocks on.
 
+## Hosting, logins and invitations on real processes
+
+A model that wrote none of this code followed the docs with dev builds on loopback, at load averages near 100. Its clients repeated each
+unanswered invoice, and it compared their record with both logs and with each firm's net position.
+
+| Promise | Run | Result |
+|---|---|---|
+| No invoice is lost or doubled | A loop of three hosted firms and a single node, on two hosts. 184 kills and pauses of the command, host or firm around `add`, `backup`, `upgrade`, `export` and `import`, 83 of them before the command had ended; 51 moves | Each of 3,709 acknowledged invoices is in both logs once. Net positions match, and the loop clears |
+| Upgrade | A loop of four, one node at a time, twice each from 0.4.0 and 15a433ea | The same for 3,916 invoices. Mixed trustlines save invoices, and clear only once both ends are upgraded |
+| The old host has no access | Old tokens, sessions, passwords, invitations and phrase; an export that is outdated, or imported twice | All refused. Only the approved copy saves. An outdated export starts as restored |
+| Logins | Each kind of secret at another firm; every `GET` as read-only; revocations before a kill and a restore | No access, and no secret in a response |
+| Isolation | A neighbour that is paused, flooded with sign-ins, out of file size or memory, or has damaged settings | Every invoice is saved, within 0.34 s |
+| Invitations | Raced, repeated, crossed, revoked and killed, also with 0.4.0 at either end; open, waiting, used and revoked ones from both earlier builds | One trustline each. A node of 0.4.0 still changes its own limits by a second invitation |
+
+It found [6601](bugs/6601.md) and [6602](bugs/6602.md), and two limits that the docs lacked:
+
+- A moved firm cannot reach a partner that has no open port or has moved too, until that one runs `sinbrook dial`.
+- A host restarts a copy that has exited as a duplicate. With a backup imported beside its original, the two swapped at each of four
+  restarts. No saved invoice was lost, and four queued ones were listed as refused. Leaving the loser stopped would keep an original
+  down after the copy has gone, so that is unchanged.
+
+Not run: power losses, a full disk, ACME, the page, and a `host upgrade` that converts a ledger, since no earlier build can be hosted.
+
 ## The checker
 
 It has two stages because no host of a large test network has every log. The first reduces one end's log, together with
