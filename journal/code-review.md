@@ -303,9 +303,10 @@ A model that wrote none of them read the changes since 15a433ea: three proofs, t
 
 | Changed test | Verdict |
 |---|---|
-| 515 with 6 seeds instead of 60 | Weakened: the bug struck one seed in ten |
-| Small new cycles: the median wait instead of the longest | Weakened: the manual still promises about 4,000 s |
-| Hops per invoice 4.5 instead of 4.0; held amounts near limits by their mean instead of by seed | Loosened with the new batch rules |
+| 515 with 6 seeds instead of 60 | Weakened: the bug struck one seed in ten. Restored; all 60 pass, in about 9 minutes of CPU time on a busy machine |
+| Small new cycles: the median wait instead of the longest | Weakened: the manual promised about 4,000 s. Restored, and listed as [6301](bugs/6301.md) |
+| Hops per invoice 4.5 instead of 4.0; held amounts near limits by their mean instead of by seed | Looser, as the price of the new batch rules: 4.10 hops, and up to 4.0% held where 2% was the bound. Each seed now has a bound of 5% |
+| The bookkeeping oracle keeps an invoice's earlier bound while an amount is provisional and nothing is clearable | Justified: that lift preceded the news, and the account's bound is unchanged |
 | The cut-off check exempts logs that were dated ahead at its start | Justified. That is [806](bugs/806.md), which keeps its failing test |
 | The campaign's exemptions for lost entries | Justified. They apply only in the new sets, in runs in which both disks of a trustline are lost |
 | A queued hold counts as refused from the sending of the refusal | Justified: the sequencer has decided it by then |

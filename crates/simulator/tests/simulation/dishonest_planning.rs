@@ -167,7 +167,7 @@ fn firms_that_keep_pushes_and_adapt_do_not_stop_the_others() {
 
 #[test]
 fn firms_that_return_every_push_from_just_above_do_not_stop_a_large_network() {
-    assert_attack_fails(Attack::ReturnPushes(|level| level + 25), &[Evasion::None], 6);
+    assert_attack_fails(Attack::ReturnPushes(|level| level + 25), &[Evasion::None], 60);
 }
 
 #[test]
