@@ -1,6 +1,6 @@
 # Dropped and forged messages break the 90% in trade
 
-**Status:** ended by the [scores of stalled links](../stalled-links.md), which has the rate of misses. The rest describes release 0.4.0, where it was partly fixed.
+**Status:** open for attackers with many links (`firms_that_keep_pushes_on_many_links_`, expected to fail), and otherwise ended by the [scores of stalled links](../stalled-links.md), which has the rate of misses. The rest describes release 0.4.0, where it was partly fixed.
 
 **Found by:** earlier journal entries, written by models.
 

@@ -21,6 +21,6 @@ Not built: counting only batches that two neighbours confirm. That spreads one h
 
 A firm that trades with most of a small network, and sends its batches to only one node, still receives nearly every check.
 
-**Test:** `firm_that_floods_batches_and_drops_idle_checks_does_not_delay_a_small_network`, which failed before.
+**Test:** `firm_that_floods_batches_and_drops_idle_checks_does_not_delay_a_small_network`, which failed before. `hub_that_floods_batches_to_one_firm_` is expected to fail.
 
 **Cost:** In honest trade, a few nodes stop waiting for 400 s.

@@ -165,6 +165,14 @@ fn firms_that_keep_pushes_and_adapt_do_not_stop_the_others() {
     assert_attack_fails(Attack::KeepPushes, &EVASIONS, 1);
 }
 
+/// The attackers have 54 links in this workload, and about half of them stall at once.
+#[test]
+#[should_panic(expected = "miss 90%")]
+fn firms_that_keep_pushes_on_many_links_do_not_stop_the_others() {
+    let evasions = [Evasion::NoBatches, Evasion::ForgedFloods];
+    assert_scores(&evasions, 1, |evasion, _| measure_score(516, 300, Attack::KeepPushes, evasion));
+}
+
 #[test]
 fn firms_that_return_every_push_from_just_above_do_not_stop_a_large_network() {
     assert_attack_fails(Attack::ReturnPushes(|level| level + 25), &[Evasion::None], 60);
