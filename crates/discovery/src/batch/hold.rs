@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use sinbrook_ledger::{Amount, Time};
 
+use crate::config::{URGENT_RESTORE_COST, URGENT_STOP_DIVISOR};
+
 /// What waits after the last batch.
 #[derive(Debug, Default)]
 pub struct Hold {
@@ -17,19 +19,20 @@ pub struct Hold {
     pub half_life: Duration,
     /// Whether no excess stops, and walks take a small amount that is a trustline's whole debt.
     pub is_full: bool,
-    /// The levels by which a restore costs more until the hold ends.
-    pub restore_cost: i64,
+    /// Whether credit is urgent, so that less excess stops and restores cost more.
+    pub is_urgent: bool,
 }
 
 impl Hold {
     /// Returns the largest excess that stops at `now`.
     pub fn get_max_stopped_excess(&self, now: Time) -> Amount {
-        if now < self.end && !self.is_full { self.small_amount } else { Amount::ZERO }
+        let divisor = if self.is_urgent { URGENT_STOP_DIVISOR } else { 1 };
+        if now < self.end && !self.is_full { Amount(self.small_amount.0 / divisor) } else { Amount::ZERO }
     }
 
     /// Returns the levels by which a restore costs more at `now`.
     pub fn get_restore_cost(&self, now: Time) -> i64 {
-        if now < self.end && !self.is_full { self.restore_cost } else { 0 }
+        if now < self.end && !self.is_full && self.is_urgent { URGENT_RESTORE_COST } else { 0 }
     }
 
     /// Returns the least pending amount that a walk takes at `now`.

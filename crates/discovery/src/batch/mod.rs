@@ -304,7 +304,7 @@ impl BatchScheduler {
             hold.small_amount = self.estimator.compute_small_amount(context.planner.get_up_share());
             hold.half_life = Duration::from_millis(HOLD_HALF_LIFE.mul_f64(context.period_scale).as_millis() as u64);
             hold.is_full = self.full_started_at >= Some(self.admitted_at);
-            hold.restore_cost = if self.estimator.is_credit_urgent() { URGENT_RESTORE_COST } else { 0 };
+            hold.is_urgent = self.estimator.is_credit_urgent();
         }
     }
 }

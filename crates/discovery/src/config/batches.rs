@@ -48,3 +48,5 @@ pub const NEAR_LIMIT_PERCENT: f64 = 7.5;
 pub const FREQUENT_PERCENT: f64 = 10.0;
 /// While credit is urgent, a restore costs this many further levels, so a loop must cancel six edges for each one.
 pub const URGENT_RESTORE_COST: i64 = 100;
+/// The largest excess that stops is then smaller by this factor.
+pub const URGENT_STOP_DIVISOR: i64 = 8;
