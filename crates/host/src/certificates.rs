@@ -14,8 +14,8 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use sinbrook_platform::files::write_private_file;
 use tokio::sync::watch;
 
-use crate::directory::SELF_SIGNED_FILE_NAMES;
-
+/// The names of the self-signed certificate and its key in the host directory.
+pub const SELF_SIGNED_FILE_NAMES: [&str; 2] = ["self-signed.pem", "self-signed.key"];
 /// The name under which the certificate of the operator is kept. It serves every name.
 pub const ANY_NAME: &str = "*";
 const RELOAD_INTERVAL: Duration = Duration::from_secs(60);

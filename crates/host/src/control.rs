@@ -5,22 +5,18 @@ use std::fs::File;
 use std::io::{BufReader, ErrorKind};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use sinbrook_platform::hosting::{format_short_path, restrict_to_owner};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixListener;
 
 use crate::directory::HostDirectory;
-use crate::supervisor::Supervisor;
 
 const SOCKET_FILE_NAME: &str = "host.sock";
 /// A reload can include the conversion of a large ledger.
 const RESPONSE_TIMEOUT: Duration = Duration::from_mins(10);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// What the process of a firm does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,7 +47,7 @@ pub struct FirmStatus {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Request {
+pub(crate) enum Request {
     List,
     Reload(String),
 }
@@ -89,27 +85,4 @@ pub(crate) fn bind_socket(directory: &HostDirectory) -> anyhow::Result<UnixListe
     listener
         .and_then(|listener| restrict_to_owner(&path).map(|()| listener))
         .with_context(|| path.display().to_string())
-}
-
-/// Answers requests until the runtime stops.
-pub(crate) async fn serve_commands(listener: UnixListener, supervisor: Arc<Supervisor>) {
-    loop {
-        match listener.accept().await {
-            Ok((stream, _)) => drop(tokio::spawn(answer_request(stream, supervisor.clone()))),
-            Err(_) => tokio::time::sleep(ACCEPT_RETRY_DELAY).await,
-        }
-    }
-}
-
-async fn answer_request(mut stream: tokio::net::UnixStream, supervisor: Arc<Supervisor>) -> anyhow::Result<()> {
-    let mut request = Vec::new();
-    stream.read_to_end(&mut request).await?;
-    let response = match serde_json::from_slice(&request)? {
-        Request::List => {
-            let statuses = supervisor.list_firms().into_iter().map(|firm| (firm.id.clone(), firm.get_status()));
-            serde_json::to_vec(&BTreeMap::from_iter(statuses))?
-        }
-        Request::Reload(id) => serde_json::to_vec(&supervisor.reload_firm(&id).await)?,
-    };
-    Ok(stream.write_all(&response).await?)
 }

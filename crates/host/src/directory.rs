@@ -12,13 +12,11 @@ use sinbrook_platform::hosting::{is_own_file, read_own_program, restrict_to_owne
 use sinbrook_protocol::Digest;
 use sinbrook_store::config::{IDENTITY_FILE_NAME, generate_key_line};
 
-use crate::certificates::{create_self_signed_files, load_files};
+use crate::certificates::{SELF_SIGNED_FILE_NAMES, create_self_signed_files, load_files};
 use crate::settings::{CertificateSource, FirmSettings, HostSettings, validate_id};
 
 const SETTINGS_FILE_NAME: &str = "host.toml";
 const FIRM_SETTINGS_FILE_NAME: &str = "hosting.toml";
-/// The certificate that [`HostDirectory::create`] signs itself.
-pub const SELF_SIGNED_FILE_NAMES: [&str; 2] = ["self-signed.pem", "self-signed.key"];
 
 /// A host directory, with the settings that it had when it was opened.
 #[derive(Clone)]

@@ -15,4 +15,5 @@ mod process;
 pub mod settings;
 mod supervisor;
 
+pub use certificates::SELF_SIGNED_FILE_NAMES;
 pub use process::run_host;

@@ -18,11 +18,11 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 
 use crate::certificates::{Certificates, load_files};
-use crate::control::{ProcessState, bind_socket, serve_commands};
+use crate::control::{ProcessState, bind_socket};
 use crate::directory::HostDirectory;
 use crate::https::Gateway;
 use crate::settings::CertificateSource;
-use crate::supervisor::Supervisor;
+use crate::supervisor::{Supervisor, serve_commands};
 
 /// How long a new host waits for a killed one to release its lock.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -13,7 +13,8 @@ use anyhow::{Context, bail};
 use sinbrook_platform::hosting::{Channel, terminate_process};
 use sinbrook_protocol::PublicKey;
 use sinbrook_server::hosted::{ConnectResult, FirmMessage, HOSTING_VARIABLE, HostMessage, Hosting};
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::UnixListener;
 use tokio::process::{ChildStderr, Command};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
@@ -21,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::level_filters::LevelFilter;
 
-use crate::control::{FirmStatus, ProcessState};
+use crate::control::{FirmStatus, ProcessState, Request};
 use crate::directory::HostDirectory;
 use crate::firms::add_invited_firm;
 
@@ -29,6 +30,7 @@ use crate::firms::add_invited_firm;
 const STARTS_PER_CORE: usize = 4;
 /// A slower start, such as a conversion, no longer delays the other firms.
 const START_PERMIT_TIMEOUT: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(200);
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(250);
 /// A process that has run for this long also resets the delay.
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(60);
@@ -276,6 +278,29 @@ async fn forward_log(id: String, log: ChildStderr) -> String {
         }
     }
     last_error
+}
+
+/// Answers the requests on the control socket until the runtime stops.
+pub async fn serve_commands(listener: UnixListener, supervisor: Arc<Supervisor>) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => drop(tokio::spawn(answer_request(stream, supervisor.clone()))),
+            Err(_) => sleep(ACCEPT_RETRY_DELAY).await,
+        }
+    }
+}
+
+async fn answer_request(mut stream: tokio::net::UnixStream, supervisor: Arc<Supervisor>) -> anyhow::Result<()> {
+    let mut request = Vec::new();
+    stream.read_to_end(&mut request).await?;
+    let response = match serde_json::from_slice(&request)? {
+        Request::List => {
+            let statuses = supervisor.list_firms().into_iter().map(|firm| (firm.id.clone(), firm.get_status()));
+            serde_json::to_vec(&BTreeMap::from_iter(statuses))?
+        }
+        Request::Reload(id) => serde_json::to_vec(&supervisor.reload_firm(&id).await)?,
+    };
+    Ok(stream.write_all(&response).await?)
 }
 
 fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

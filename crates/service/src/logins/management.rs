@@ -6,12 +6,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::{PublicKey, Signer};
+use sinbrook_store::config::generate_token;
 use sinbrook_store::config::load_identity;
 use sinbrook_store::database::Store;
 use sinbrook_store::local_settings::{Credential, LocalSettings, Login, LoginKind, Role, Verifier};
 use utoipa::ToSchema;
 
-use super::{CONFIG_TOKEN_NAMES, Caller, generate_token, get_login_key, hash_token, iter_logins};
+use super::{CONFIG_TOKEN_NAMES, Caller, get_login_key, hash_token, iter_logins};
 use crate::{ErrorCode, Service, ServiceError};
 
 const SETUP_TOKEN_LIFETIME: Duration = Duration::from_hours(7 * 24);

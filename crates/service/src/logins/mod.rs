@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 pub use management::{IssuedLogin, LoginItem, LoginRequest, LoginState, create_owner_link};
 pub use passwords::{PasswordChange, Session, SetupRequest, SignInRequest};
 use sinbrook_formats::calendar::read_wall_clock;
-use sinbrook_platform::random::generate_random_bytes;
 use sinbrook_protocol::{Digest, Node, PublicKey, Signer, Time};
 use sinbrook_store::local_settings::{Credential, LocalSettings, Login, Role, Verifier};
 use subtle::ConstantTimeEq;
@@ -166,10 +165,6 @@ fn iter_logins(settings: &LocalSettings, signing_key: PublicKey) -> impl Iterato
 /// Returns the key of the login with `name` in the settings.
 fn get_login_key(name: &str) -> String {
     name.trim().to_lowercase()
-}
-
-fn generate_token() -> String {
-    hex::encode(generate_random_bytes::<20>())
 }
 
 fn hash_token(token: &str) -> Digest {

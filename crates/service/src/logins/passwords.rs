@@ -8,6 +8,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
 use sinbrook_protocol::{Digest, PublicKey, Signer};
+use sinbrook_store::config::generate_token;
 use sinbrook_store::local_settings::{Credential, LocalSettings, Login, LoginKind, Role, Verifier};
 use sinbrook_store::phrase::RecoveryPhrase;
 use subtle::ConstantTimeEq;
@@ -18,7 +19,7 @@ use utoipa::ToSchema;
 use super::attempts::{Attempts, Counter};
 use super::management::{insert_login, is_open_link};
 use super::sessions::SESSION_LIFETIME;
-use super::{Caller, SESSIONS, generate_token, get_login_key, hash_token, iter_logins, lock_mutex};
+use super::{Caller, SESSIONS, get_login_key, hash_token, iter_logins, lock_mutex};
 use crate::audit::AuditRecord;
 use crate::{ErrorCode, Service, ServiceError};
 

@@ -209,8 +209,7 @@ fn acceptance_on_an_old_backup_keeps_a_limit_that_was_lowered_since() {
     mill.run_json(&["restore", &backup]);
     bakery.stop(Signal::TERM);
     (bakery.config.listen_address, bakery.config.advertised_address) = (Some(address), Some(address.to_string()));
-    bakery.config.save(&bakery.data_directory).unwrap();
-    bakery.start();
+    bakery.save_config_and_start();
     mill.start();
     mill.run_json(&["clearing", "on"]);
     send_acceptance(&mill, bakery.run_json(&["invite", "--granted-limit", "5000"])["invitation"].as_str().unwrap())

@@ -393,8 +393,7 @@ fn lost_ledger_lists_no_refusal_of_a_saved_opening() {
     mill.stop(Signal::TERM);
     take_ledger(&mill);
     mill.config.name = "Mill Limited".into();
-    mill.config.save(&mill.data_directory).unwrap();
-    mill.start();
+    mill.save_config_and_start();
     bakery.start();
     wait_until("the new name is saved", || bakery.get_trustline(trustline).unwrap().peer_name == "Mill Limited");
     wait_for_agreement(&mill, &bakery, trustline);

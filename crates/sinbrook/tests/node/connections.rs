@@ -180,8 +180,7 @@ fn new_name_is_announced_after_a_start_with_an_empty_ledger() {
     node.stop(Signal::TERM);
     take_ledger(&node);
     node.config.name = "Renamed".into();
-    node.config.save(&node.data_directory).unwrap();
-    node.start();
+    node.save_config_and_start();
     wait_until("the name is announced", || peer.get_trustline(trustline).unwrap().peer_name == "Renamed");
 }
 

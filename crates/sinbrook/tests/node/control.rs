@@ -12,8 +12,7 @@ use crate::support::{TestNode, open_trustline, wait_for_agreement, wait_until};
 fn both_ends_record_the_terms_of_the_invitation_and_keep_them_when_reopened() {
     let (mut mill, bakery) = (TestNode::create("Mill"), TestNode::launch("Bakery"));
     mill.config.registration_number = Some("HRB 1".into());
-    mill.config.save(&mill.data_directory).unwrap();
-    mill.start();
+    mill.save_config_and_start();
     let trustline = TrustlineId::from_keys(mill.public_key, bakery.public_key);
     let connect = |options: &[&str]| {
         let invitation = mill.run_json(&[&["invite", "--granted-limit", "900"], options].concat());

@@ -8,8 +8,7 @@ use crate::support::{TestNode, get_error, open_trustline, wait_until};
 fn launch_yen_node(name: &str) -> TestNode {
     let mut node = TestNode::create(name);
     (node.config.currency, node.config.clearing) = ("JPY".into(), false);
-    node.config.save(&node.data_directory).unwrap();
-    node.start();
+    node.save_config_and_start();
     node
 }
 

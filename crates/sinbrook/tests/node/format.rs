@@ -56,6 +56,13 @@ pub fn load_node(archive: &TempDir, name: &str) -> TestNode {
     node
 }
 
+/// Replaces the data directory of a stopped `node` by the backup at `path`, and keeps the test's addresses.
+pub fn restore_fixture(node: &TestNode, path: &str) {
+    fs::remove_dir_all(&node.data_directory).unwrap();
+    node.run_json(&["restore", path]);
+    node.config.save(&node.data_directory).unwrap();
+}
+
 /// Starts `nodes`, which dial only each other.
 pub fn start_nodes(nodes: &mut [TestNode]) {
     for node in &*nodes {
@@ -87,8 +94,7 @@ fn restores_a_backup_of_format_1_whole() {
     mill.run_json(&["restore", &get_fixture_path("format-1.backup")]);
     assert!(!Store::open(&mill.data_directory).unwrap().load_stored_state().unwrap().lifts.is_empty());
     // The fixture's ports may be taken. Its peers have no address, so the node dials nobody.
-    mill.config.save(&mill.data_directory).unwrap();
-    mill.start();
+    mill.save_config_and_start();
 
     let trustlines = list_fields(&mill, &["trustlines"], &["peer_name", "account_code", "open"]);
     assert_eq!(trustlines, json!([["Bakery", "C-1", true], ["Cafe", null, true], ["Kiosk", null, false]]));
@@ -169,9 +175,7 @@ fn check_documents(format_version: u8) {
         let get_path = |file_name| archive.path().join(file_name).to_str().unwrap().to_owned();
         nodes[0].run_json(&["backup", &get_path("new.backup")]);
         if source != "directory" {
-            fs::remove_dir_all(&nodes[0].data_directory).unwrap();
-            nodes[0].run_json(&["restore", &get_path(source)]);
-            nodes[0].config.save(&nodes[0].data_directory).unwrap();
+            restore_fixture(&nodes[0], &get_path(source));
         }
         start_nodes(&mut nodes);
         let [mill, kiosk] = &nodes;
@@ -259,9 +263,7 @@ fn keeps_import_holds_withdrawals_and_keys_from_format_3_on() {
         let mut nodes = ["brewery", "inn"].map(|name| load_node(&archive, name));
         let get_path = |file_name: &str| archive.path().join(file_name).to_str().unwrap().to_owned();
         if source != "directory" {
-            fs::remove_dir_all(&nodes[0].data_directory).unwrap();
-            nodes[0].run_json(&["restore", &get_path(source)]);
-            nodes[0].config.save(&nodes[0].data_directory).unwrap();
+            restore_fixture(&nodes[0], &get_path(source));
         }
         start_nodes(&mut nodes);
         let [brewery, inn] = &nodes;

@@ -157,9 +157,7 @@ fn is_alive(pid: Pid) -> bool {
 fn firms_clear_a_loop_with_an_outside_node_across_kills() {
     let mut host = TestHost::launch();
     let (mill, bakery, mut farm) = (host.add_firm("Mill"), host.add_firm("Bakery"), TestNode::create("Farm"));
-    (farm.config.listen_address, farm.config.advertised_address) = (None, None);
-    farm.config.save(&farm.data_directory).unwrap();
-    farm.start();
+    farm.start_without_listener();
     let edges = [(&mill, &bakery, "1000"), (&bakery, &farm, "600"), (&farm, &mill, "800")];
     let trustlines = [connect_firms(&mill, &bakery), connect_firms(&bakery, &farm), connect_firms(&mill, &farm)];
     assert_eq!(farm.run_json(&["attention"])["items"], json!([]), "the host is no single relay");

@@ -12,9 +12,7 @@ use crate::support::{TestNode, get_error, open_trustline, wait_for_agreement, wa
 
 pub fn launch_without_listener(name: &str) -> TestNode {
     let mut node = TestNode::create(name);
-    node.config = Config { listen_address: None, advertised_address: None, ..node.config.clone() };
-    node.config.save(&node.data_directory).unwrap();
-    node.start();
+    node.start_without_listener();
     node
 }
 

@@ -91,9 +91,7 @@ fn check_raised_limit_of_a_follower() -> bool {
 fn credit_that_is_proposed_again_does_not_undo_a_later_limit() {
     let [mut sequencer, mut follower] = create_pair();
     let proxy = Proxy::launch_node(&mut sequencer);
-    (follower.config.listen_address, follower.config.advertised_address) = (None, None);
-    follower.config.save(&follower.data_directory).unwrap();
-    follower.start();
+    follower.start_without_listener();
     let trustline = open_trustline(&sequencer, &follower);
     let arguments = ["limit", &trustline.to_string(), "--accepted-limit", "0"];
     follower.run_json(&arguments);

@@ -38,9 +38,7 @@ fn launch_proxied_firms() -> (Proxy, [TestNode; 3], TrustlineId) {
 fn slow_link_delivers_frames_that_take_longer_than_the_timeout() {
     let [mut sequencer, mut follower] = create_pair();
     let proxy = Proxy::launch_node(&mut sequencer);
-    (follower.config.listen_address, follower.config.advertised_address) = (None, None);
-    follower.config.save(&follower.data_directory).unwrap();
-    follower.start();
+    follower.start_without_listener();
     let trustline = open_trustline(&sequencer, &follower);
 
     proxy.lock_state().bytes_per_second = Some(1000);
@@ -56,9 +54,7 @@ fn invitation_and_invoice_pass_a_link_with_a_round_trip_of_eight_seconds() {
         nodes.rotate_left(listener_index);
         let [mut listener, mut dialer] = nodes;
         Proxy::launch_node(&mut listener).lock_state().latency = Duration::from_secs(4);
-        (dialer.config.listen_address, dialer.config.advertised_address) = (None, None);
-        dialer.config.save(&dialer.data_directory).unwrap();
-        dialer.start();
+        dialer.start_without_listener();
         let invitation = listener.run_json(&["invite", "--granted-limit", "100", "--accepted-limit", "100"]);
         dialer.run_json(&["accept", invitation["invitation"].as_str().unwrap(), "--yes"]);
         let trustline = TrustlineId::from_keys(listener.public_key, dialer.public_key);

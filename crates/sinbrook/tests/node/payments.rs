@@ -10,7 +10,7 @@ use sinbrook_protocol::TrustlineId;
 
 use crate::answers::{list_field, restore_backup, stop_peer, write_backup};
 use crate::documents::Firms;
-use crate::format::{extract_fixture, load_node, start_nodes};
+use crate::format::{extract_fixture, load_node, restore_fixture, start_nodes};
 use crate::support::{TestNode, open_trustline, wait_for_agreement, wait_until};
 
 /// Returns the day that is `day_count` days before today.
@@ -274,9 +274,7 @@ fn converts_open_transfers_once_and_books_no_row_of_an_earlier_release_again() {
             let get_path = |name: &str| archive.path().join(name).to_str().unwrap().to_owned();
             let mut nodes = ["brewery", "inn"].map(|name| load_node(&archive, name));
             if let Some(backup) = backup {
-                fs::remove_dir_all(&nodes[0].data_directory).unwrap();
-                nodes[0].run_json(&["restore", &get_path(backup)]);
-                nodes[0].config.save(&nodes[0].data_directory).unwrap();
+                restore_fixture(&nodes[0], &get_path(backup));
             }
             nodes[0].start();
             let old_page: Value =

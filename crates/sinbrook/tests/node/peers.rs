@@ -74,8 +74,7 @@ fn replaces_a_half_open_connection_of_a_node_without_an_inbound_address() {
         listener.config.advertised_address = Some(relay_address);
         (dialer.config.listen_address, dialer.config.advertised_address) = (None, None);
         for node in [&mut listener, &mut dialer] {
-            node.config.save(&node.data_directory).unwrap();
-            node.start();
+            node.save_config_and_start();
         }
         let trustline = open_trustline(&listener, &dialer);
 
@@ -130,8 +129,7 @@ fn announces_a_new_name_and_address_and_keeps_the_terms() {
     node.config.name = moved.config.name.clone();
     node.config.listen_address = moved.config.listen_address;
     node.config.advertised_address = moved.config.advertised_address.clone();
-    node.config.save(&node.data_directory).unwrap();
-    node.start();
+    node.save_config_and_start();
 
     wait_until("the peer has the new name", || peer.get_trustline(trustline).unwrap().peer_name == "Moved");
     let view = peer.get_trustline(trustline).unwrap();

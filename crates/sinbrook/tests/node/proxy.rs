@@ -37,8 +37,7 @@ impl Proxy {
     pub fn launch_node(node: &mut TestNode) -> Self {
         let (listener, proxy) = (TcpListener::bind("127.0.0.1:0").unwrap(), Self::default());
         node.config.advertised_address = Some(listener.local_addr().unwrap().to_string());
-        node.config.save(&node.data_directory).unwrap();
-        node.start();
+        node.save_config_and_start();
         let (acceptor, target) = (proxy.clone(), node.config.listen_address.unwrap());
         thread::spawn(move || {
             for inbound in listener.incoming().flatten().filter(|_| !acceptor.lock_state().is_refusing) {

@@ -171,8 +171,7 @@ fn keeps_the_clearing_switch_across_an_empty_disk_until_the_owner_edits_the_sett
     for is_enabled in [false, true] {
         node.stop(Signal::KILL);
         node.config.clearing = is_enabled;
-        node.config.save(&node.data_directory).unwrap();
-        node.start();
+        node.save_config_and_start();
         assert_eq!(node.get_status().clearing, is_enabled);
     }
 }
@@ -244,8 +243,7 @@ pub fn launch_pair_without_holders() -> ([TestNode; 2], TrustlineId) {
     let mut nodes = create_pair();
     for node in &mut nodes {
         node.config.recovery_holder_count = Some(0);
-        node.config.save(&node.data_directory).unwrap();
-        node.start();
+        node.save_config_and_start();
     }
     let trustline = open_trustline(&nodes[0], &nodes[1]);
     (nodes, trustline)

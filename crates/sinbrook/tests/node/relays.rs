@@ -43,8 +43,7 @@ pub fn change_address(node: &mut TestNode) {
     node.stop(Signal::TERM);
     let config = TestNode::create("Unused").config.clone();
     (node.config.listen_address, node.config.advertised_address) = (config.listen_address, config.advertised_address);
-    node.config.save(&node.data_directory).unwrap();
-    node.start();
+    node.save_config_and_start();
 }
 
 #[test]

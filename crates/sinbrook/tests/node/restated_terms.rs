@@ -94,8 +94,7 @@ fn reconnect_by_invitation(node: &mut TestNode, peer: &mut TestNode, backup: &st
     let port = peer.config.listen_address.unwrap().port();
     let address = std::net::SocketAddr::new(crate::support::allocate_loopback_address().into(), port);
     (peer.config.listen_address, peer.config.advertised_address) = (Some(address), Some(address.to_string()));
-    peer.config.save(&peer.data_directory).unwrap();
-    peer.start();
+    peer.save_config_and_start();
     node.start();
     node.run_json(&["clearing", "on"]);
     node.run_json(&["accept", &create_invitation(peer, &[]), "--yes"]);
@@ -126,8 +125,7 @@ fn acceptance_keeps_a_dial_address_in_place_of_one_that_has_failed() {
     let (mut inviter, node) = (TestNode::create("Mill"), TestNode::launch("Bakery"));
     let closed_address = format!("{}:1", crate::support::allocate_loopback_address());
     let working_address = inviter.config.advertised_address.replace(closed_address);
-    inviter.config.save(&inviter.data_directory).unwrap();
-    inviter.start();
+    inviter.save_config_and_start();
     inviter.open_side(&node, None);
     let trustline = node.open_side(&inviter, working_address.as_deref());
     let own_address = node.config.advertised_address.as_deref().unwrap();

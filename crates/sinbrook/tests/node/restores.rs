@@ -46,8 +46,7 @@ fn restored_node_without_holders_neither_clears_nor_sends_its_outbox_until_its_o
     let (mut mill, [bakery, farm, mut kiosk]) =
         (TestNode::create("Mill"), ["Bakery", "Farm", "Kiosk"].map(TestNode::launch));
     mill.config.recovery_holder_count = Some(0);
-    mill.config.save(&mill.data_directory).unwrap();
-    mill.start();
+    mill.save_config_and_start();
     let kiosk_trustline = open_trustline(&mill, &kiosk);
     let edges = [(&mill, &bakery), (&bakery, &farm), (&farm, &mill)];
     let trustlines = edges.map(|(creditor, debtor)| open_trustline(creditor, debtor));

@@ -138,8 +138,7 @@ fn original_that_resumes_after_its_copy_takes_the_decisions_of_that_copy() {
             fs::write(copy.data_directory.join(path.file_name().unwrap()), bytes).unwrap();
         }
         copy.config.advertised_address = original.config.advertised_address.clone();
-        copy.config.save(&copy.data_directory).unwrap();
-        copy.start();
+        copy.save_config_and_start();
         wait_until("the copy has taken over", || copy.get_status().synced_count == 2);
         copy.post_invoice(trustline, "copy", "1.00").unwrap();
         copy.run_json(&["write-off", &trustline.to_string()]);

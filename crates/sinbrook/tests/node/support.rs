@@ -170,6 +170,18 @@ impl TestNode {
         });
     }
 
+    /// Writes `config` to the data directory, and starts the node.
+    pub fn save_config_and_start(&mut self) {
+        self.config.save(&self.data_directory).unwrap();
+        self.start();
+    }
+
+    /// Starts the node with no port for peers.
+    pub fn start_without_listener(&mut self) {
+        (self.config.listen_address, self.config.advertised_address) = (None, None);
+        self.save_config_and_start();
+    }
+
     pub fn get_pid(&self) -> Pid {
         Pid::from_child(self.process.as_ref().unwrap())
     }
