@@ -50,7 +50,17 @@ Fresh seeds of attackers that adapt then missed in 4 of 120 runs, for three reas
 
 ## Results
 
-On 20 seeds that no tuning had seen, all 340 runs reached 90%: in the median after 231 s, and at the latest after 491 s. One tuning seed, on which the attackers have 54 links, still ended at 85% without false batches.
+Two sets of 20 seeds that no tuning had seen ran every variant below. In the first, all 340 runs reached 90%, in the median after 231 s and at the latest after 491 s. The second ran
+on a later commit, with other changes to batches and longer idle checks, and **9 of its 340 runs missed**. I did not run one set on both commits, so the cause of that difference is unknown.
+
+| Misses in the second set | Runs | Scores |
+|---|---|---|
+| Kept pushes: plain; without false batches; with forged floods | 1; 1; 3 | 88%; 85%; 78 to 87% |
+| Returned pushes with forged floods | 3 | 70 to 84% |
+| Released walks | 1 | 86% |
+
+In the traced misses the score was still rising at 600 s. About 20 dishonest links stall at once, and the first exclusion comes 260 s after the last invoice, or 360 s with forged floods. On eleven hard
+runs, 90 s for those floods, half of the unit and exclusions of twice the length still left 4 to 6 misses. More time must come from an earlier end of the wait for small amounts, or from scores that start in trade.
 
 | Attackers | Variants, of 20 runs each |
 |---|---|

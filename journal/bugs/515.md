@@ -1,6 +1,6 @@
 # False positive levels stop clearing in trade
 
-**Status:** ended by the [scores of stalled links](../stalled-links.md), which has the rate of misses. The rest describes release 0.4.0, where it was partly fixed.
+**Status:** open for attackers that also forge floods (`firms_that_return_pushes_and_forge_`, expected to fail), and otherwise ended by the [scores of stalled links](../stalled-links.md), which has the rate of misses. The rest describes release 0.4.0, where it was partly fixed.
 
 **Found by:** earlier journal entries, written by models.
 

@@ -184,6 +184,13 @@ fn firms_that_return_pushes_and_adapt_do_not_stop_the_others() {
 }
 
 #[test]
+#[should_panic(expected = "bug 515")]
+fn firms_that_return_pushes_and_forge_floods_do_not_stop_the_others() {
+    let measure = |seed| measure_score(seed, 300, Attack::ReturnPushes(|level| level + 25), Evasion::ForgedFloods);
+    assert_eq!([11_001, 11_002, 11_009].into_iter().map(measure).find(|&percent| percent < 90.0), None, "bug 515");
+}
+
+#[test]
 fn firms_that_pose_as_dead_ends_and_forge_floods_do_not_stop_the_others() {
     assert_attack_fails(Attack::PoseAsDeadEnd, &[Evasion::ForgedFloods], 2);
 }
