@@ -32,9 +32,10 @@ pub(crate) struct Lift {
     pub unlock_time: Option<Time>,
     /// Among honest nodes the lift can no longer commit, but a failure downstream delays the abort.
     pub is_unlocked: bool,
-    /// No reveal is in time any more: a poll has come from downstream, or the initiator's reservation has returned while
-    /// its trustline synced, or has not returned by the timeout.
+    /// No reveal is in time any more: a poll has come from downstream, or the initiator has missed its reveal.
     pub is_stalled: bool,
+    /// The initiator's reservation has returned while its trustline synced, so a copy of this node may have acted on it.
+    pub has_returned_in_catch_up: bool,
     /// The lift counts against its neighbour's quota once it is inactive. The history that an old disk replays does not,
     /// because each of its commits must meet its other edge.
     pub is_evictable: bool,
@@ -64,6 +65,7 @@ impl Lift {
             unlock_time: None,
             is_unlocked: false,
             is_stalled: false,
+            has_returned_in_catch_up: false,
             is_evictable: false,
             received_signals: [None; 2],
             sent_signals: [None; 2],

@@ -103,8 +103,9 @@ impl Lift {
     fn must_abort(&self, now: Time) -> bool {
         let schedule = &self.record.schedule;
         let has_refused = !self.is_recovered() && !self.knows_downstream();
-        // Until the reservation has returned here, it may have returned to a clone of this process, which reveals.
-        let has_missed_reveal = self.has_missed_reveal(now) && self.record.get_edge(Upstream).is_some();
+        // Unless the reservation has returned here as a new entry, it may have returned to a clone of this process too.
+        let has_missed_reveal =
+            self.has_missed_reveal(now) && self.record.get_edge(Upstream).is_some() && !self.has_returned_in_catch_up;
         let has_poll_ended = schedule.is_last() && self.is_abort_requested() && self.has_peer_polled(Downstream);
         self.has_peer_aborted(Downstream) || has_refused || has_missed_reveal || has_poll_ended
     }
@@ -135,8 +136,10 @@ impl Lift {
     fn choose_undecided_signal(&self, now: Time, direction: Direction, has_caught_up: [bool; 2]) -> Option<Signal> {
         let is_initiator = self.record.schedule.is_initiator();
         match direction {
+            // The lift is unlocked from both ends until the initiator's cancel has gone around the loop.
+            Upstream if self.has_returned_in_catch_up && !self.is_cancelled() => Some(Signal::Unlock),
             // Node 1 accepts no reveal any more, so the last node can abort unless it has committed.
-            Upstream if is_initiator && self.is_unlocked => Some(Signal::Poll),
+            Upstream if is_initiator && (self.is_unlocked || self.has_returned_in_catch_up) => Some(Signal::Poll),
             // The abort of the last node may not reach node 1 on its way upstream.
             Downstream if is_initiator && self.has_peer_aborted(Upstream) => Some(Signal::Cancel),
             _ if is_initiator && let Some(secret) = self.record.revealed_secret => Some(Signal::Reveal(secret)),
@@ -200,7 +203,7 @@ impl Lift {
     }
 
     fn is_reveal_in_time(&self, now: Time) -> bool {
-        !self.is_stalled && self.get_reveal_end().is_some_and(|end| now < end)
+        !self.is_stalled && !self.has_returned_in_catch_up && self.get_reveal_end().is_some_and(|end| now < end)
     }
 
     /// An initiator without a stored reveal has no cutoff, because a commit shows that it has lost its disk.

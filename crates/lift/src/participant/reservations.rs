@@ -63,7 +63,8 @@ impl Participant {
         match self.table.modify(lift_id) {
             Some(known) if is_missing_edge(known, &lift.record, direction, link) => {
                 // The upstream end may have synced with a copy of this node that lacked the entry, and aborted.
-                known.is_stalled |= known.secret.is_some() && direction == Direction::Upstream && !neighbour.is_synced;
+                known.has_returned_in_catch_up |=
+                    known.secret.is_some() && direction == Direction::Upstream && !neighbour.is_synced;
                 known.set_edge(direction, link, EdgeStage::Reserved);
             }
             None if !neighbour.is_synced || direction == Direction::Upstream => {

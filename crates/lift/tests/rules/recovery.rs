@@ -162,8 +162,12 @@ fn initiator_does_not_reveal_if_its_reservation_returns_while_the_trustline_sync
     let mut node = Fixture::start_lift(0);
     node.disconnect_links(&[UPSTREAM]);
     node.reserve_edge(UPSTREAM);
+    node.connect_links(&[UPSTREAM]);
+    assert_eq!(node.get_signals(), [Some(sinbrook_lift::Signal::Unlock), Some(Cancel)]);
+    node.receive_signal(UPSTREAM, Cancel);
+    assert_eq!(node.get_signals(), [Some(Poll), Some(Cancel)]);
+    node.receive_signal(DOWNSTREAM, ABORT);
     assert!(node.has_aborted());
-    assert_eq!(node.get_signals(), [None, Some(FINAL_ABORT)]);
 }
 
 /// Returns the number of stored records after a neighbour has delivered `lift_count` reservations before syncs, and
@@ -216,7 +220,6 @@ fn clones_of_a_running_initiator_that_each_reach_one_neighbour_settle_both_edges
 
 /// The original stops after its reveal. Its clone, a snapshot with memory, gets the reservation in its catch-up.
 #[test]
-#[should_panic(expected = "bug 803")]
 fn clone_of_an_initiator_that_catches_up_after_the_reveal_settles_both_edges_alike() {
     let [mut original, mut clone] = [0, 0].map(Fixture::start_lift);
     clone.disconnect_links(&[UPSTREAM, DOWNSTREAM]);
@@ -227,5 +230,5 @@ fn clone_of_an_initiator_that_catches_up_after_the_reveal_settles_both_edges_ali
     clone.connect_links(&[UPSTREAM, DOWNSTREAM]);
     [UPSTREAM, DOWNSTREAM].into_iter().for_each(|link| clone.receive_signal(link, original.build_commit()));
     let outcomes = [UPSTREAM, DOWNSTREAM].map(|link| clone.settlements[&link]);
-    assert_eq!(outcomes[0], outcomes[1], "bug 803: an edge aborts although both neighbours have committed");
+    assert_eq!(outcomes[0], outcomes[1], "an edge aborts although both neighbours have committed");
 }
