@@ -1,6 +1,6 @@
 # Two unnoticed copies of a node, or an upgrade from 0.1.0, split a lift
 
-**Status:** Fixed for clones of a running initiator that each reach one neighbour, and open for one that catches up. The disk copy is a [documented outcome](../split-attribution.md#second-reading-of-the-proofs). The brief allows the case of the upgrade.
+**Status:** Fixed for clones of a running initiator. The disk copy is a [documented outcome](../split-attribution.md#second-reading-of-the-proofs). The brief allows the case of the upgrade.
 
 **Found by:** The documents, and the reproduction `staged_upgrade_split` (by models).
 
@@ -12,9 +12,9 @@ node that is away past the deadline, because a copy trusts nothing that its disk
 **Fix for the clones:** Only the clone that gets the reservation back can reveal. So an initiator without it sends Cancel at the reveal timeout, and takes its
 verdict from node 1. That delays nothing: its edge needed the verdict of node 1 anyway, and a late reservation still makes it abort at once.
 
-**Open:** The reservation can return to both clones, to the second one in its catch-up. That one aborts before it reads the commit of the last node, and its
-abort is final on the edge to node 1. `clone_of_an_initiator_that_catches_up_after_the_reveal_settles_both_edges_alike` is expected to fail. Not tried:
-after such a return, signal Cancel downstream and Poll upstream, and take the verdict from a neighbour.
+**A clone that catches up:** The first fix missed that the reservation can return to both clones, to the second one in its catch-up. After such a return the initiator
+sends Cancel downstream and takes its verdict from a neighbour. Upstream it sends Unlock until the Cancel has gone around, and then Poll. With Poll alone, the edges
+behind a failed node stayed locked. `clone_of_an_initiator_that_catches_up_after_the_reveal_settles_both_edges_alike` failed before.
 
 **The disk copy:** Excluding a second copy needs a witness that both must reach before a verdict, such as a
 majority of the firm's peers. A firm with two peers could then not decide while one is paused, which breaks the release of the

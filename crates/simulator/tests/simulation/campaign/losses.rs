@@ -283,3 +283,15 @@ fn lost_directories_beside_open_restores_break_no_promise() {
 fn lost_directories_at_single_steps_break_no_promise() {
     assert_losses_pass(|seed| History::create(seed, Some(LossInjector::default())).run());
 }
+
+#[test]
+#[should_panic(expected = "late commit")]
+fn seeds_of_bug_6207_commit_no_unlocked_edge() {
+    super::run_small_seed(4_007_087, Severity::Overdue);
+}
+
+#[test]
+#[should_panic(expected = "resolution")]
+fn seeds_of_bug_6207_resolve_their_lifts_in_time() {
+    restores::run_restore_rounds(Scenario::with_losses(4_003_435, restores::SEVERITIES)).unwrap();
+}
