@@ -52,6 +52,8 @@ The oracle or the owner was wrong in these cases:
 - A payment of several invoices bounds each of them only while it is pending. This was so from the start, because a source may allocate it in another way.
 - An export that omits an invoice dated after its posted day has not lowered it, so a later listing needs no approval (4 of 32,500).
 - A lift on processes can precede news of the same day. If no other debt is clearable, its provisional amount then pays the invoice of that news (seed 700000013).
+- A refund that is recorded from its bank row has another number in the books. An export that lists it, but attests an earlier day, leaves both in the balance,
+  and the first is excluded. A new invoice of that amount would give the same inputs. The next export closes it (seed 600009585).
 - The owner matched a question to the wrong one of two equal events, and recorded an import's own pending credit.
 
 ## The ledger's open limits, as a second reader

@@ -194,7 +194,8 @@ pub fn plan_statements(
         if !rows.is_empty() || new_day.is_some() {
             let period = Period { source, old_day, new_day };
             view.read(logs, |account| {
-                AccountPlanner { account, firm, options, period, format_hash, entered: None, plan: &mut plan }
+                let (entered, listed_numbers) = (None, BTreeSet::new());
+                AccountPlanner { account, firm, options, period, format_hash, entered, listed_numbers, plan: &mut plan }
                     .plan_rows(rows)
             })?;
         }
@@ -338,6 +339,8 @@ struct AccountPlanner<'a, 'b> {
     format_hash: &'a str,
     /// The typed payments that may have the money of rows.
     entered: Option<EnteredCredits>,
+    /// The pending credits that these files list under their own numbers, so that no other row replaces them.
+    listed_numbers: BTreeSet<String>,
     plan: &'a mut StatementPlan,
 }
 
@@ -479,6 +482,7 @@ impl AccountPlanner<'_, '_> {
         let (mut new_count, booked_count) = (0, rows.iter().filter(|row| !row.is_cancelled).count());
         for (row, number) in rows.iter().zip(numbers) {
             let is_pending = reported.contains(&number);
+            self.listed_numbers.extend(is_pending.then(|| number.clone()));
             let action = if row.is_cancelled {
                 self.plan_cancellation(row, recorded.len() > booked_count);
                 continue;
@@ -606,7 +610,7 @@ impl AccountPlanner<'_, '_> {
                 credit.origin == CreditOrigin::BankCredit && Some(to_civil_date(credit.day)) <= self.period.new_day;
             let Some((prefix, ..)) = split_number(number).filter(|_| is_ended) else { return };
             match new_counts.get_mut(prefix) {
-                Some(count @ 1..) => *count -= 1,
+                Some(count @ 1..) if !self.listed_numbers.contains(number) => *count -= 1,
                 _ => questions.push((prefix.to_owned(), number.to_owned(), credit.clone())),
             }
         });

@@ -23,6 +23,8 @@ pub struct Facts {
     is_attributed_by_debtor: bool,
     /// The trustline may have it as an invoice.
     pub is_sent: bool,
+    /// The trustline has it under the number of its bank row, which no export lists.
+    pub has_bank_number: bool,
     pub disputed_amount: Cents,
     /// The version of the newest list with this invoice, and its gross open amount there.
     listed: Option<(usize, Cents)>,
@@ -102,7 +104,8 @@ impl Oracle {
         }
         let books = self.export.as_ref().filter(|_| !self.is_falsified)?;
         let is_covered = |(index, facts): (usize, &Facts)| {
-            !facts.is_sent || account.events[index].day <= books.posted_through || books.open.get(index) > Some(&0)
+            let is_listed = books.open.get(index) > Some(&0) && !facts.has_bank_number;
+            !facts.is_sent || account.events[index].day <= books.posted_through || is_listed
         };
         self.facts.iter().enumerate().all(is_covered).then(|| account.sum_events(|index, _| books.has_event(index)))
     }

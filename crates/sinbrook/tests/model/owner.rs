@@ -444,7 +444,10 @@ impl History<'_> {
             let resolution =
                 index.map_or("dismiss", |index| if events[index].is_credit() { "record" } else { "returned" });
             match (self.send_request(firm, Request::Resolution(get_text("id").into(), resolution)), index) {
-                (Ok(_), Some(index)) => self.record_event(account, index, false, true),
+                (Ok(_), Some(index)) => {
+                    self.oracles[account].facts[index].has_bank_number = resolution == "returned";
+                    self.record_event(account, index, false, true);
+                }
                 (Ok(_), None) => {}
                 (Err(error), Some(index)) if error.contains("limit") => refused.push((account, index)),
                 (Err(error), _) => return Err(format!("valid decision is refused: {error}")),

@@ -176,6 +176,7 @@ fn ends_the_holds_of_earlier_releases_only_by_a_later_posted_day() {
         ("229, 664: its payment", "derived-hold import_1 300 INV-1042; source bank 2; import 15 2: 6,Corner Bakery,300,INV-1041; dismiss", "1000/1000"),
         ("nothing is booked for it", "derived-hold import_1 300 INV-1042; source bank 2; import 15 2: 6,Landlord,-5,A", "1300/1000 ?300"),
         ("6103: typed within the bank's days", "pay P 600 INV-1041; source bank 5; import 7 5: 6,Corner Bakery,300,INV-1041 / 7,Corner Bakery,300,A / 7,Corner Bakery,50,B", "650/50 ?300 ?300"),
+        ("6106: pending, beside an equal row", "pay P 300 INV-1041; source bank 5; import 5 5: 6,Corner Bakery,300,INV-1041; import 7 6: 6,Corner Bakery,300,INV-1041 / 6,Corner Bakery,300,INV-1042", "700/400 ?300"),
         ("455: before the opening day", "source bank 5; import 6 4: 4,Corner Bakery,400,INV-1041", "1300/1300"),
     ]);
 }
