@@ -56,6 +56,11 @@ there falls by about 5 points, to between 86 and 92%. All nine were used for tun
 Over four seeds, 30% off scores 84.7 to 88.5 (mean 87.2), and the exact solver of the online firms 87.5 to 89.9 (88.6). With 40% off it is 70.5 to 76.6 (72.4), against 70.7 to 77.0 (72.9).
 The model's script for office hours, applied to one of these graphs, gives the solver 89.8 and 76.2 against our generator's 88.1 and 77.0. So the days are alike, and the targets of 88 and 74% are at what any online solver gets.
 
+## Size
+
+`tiers` with 8,000 firms (seed 9301, 167,000 invoices) scores 97.1 for 606 messages and 7.2 hops, against 98.4, 419 and 7.0 with 500 firms and late cycles. Its median new cycle waits 667 s.
+With a fixed threshold of 0.4, `uniform` went from 97.6, 480 and 9.9 with 500 firms to 97.1, 609 and 13.0 with 2,000. No larger day was run.
+
 ## What failed
 
 - A dearer restore on ordinary days saves 0.7 to 1.2 hops and loses as many points. A higher threshold does the same.
