@@ -67,8 +67,9 @@ The oracle or the owner was wrong in these cases:
 
 ## Results
 
-**The target of 100,000 fresh seeds in memory is not met.** A history takes about 50 ms of CPU, and the machine was saturated. The runs used builds from before the
-last changes to the planners, on which only the default seeds have run.
+**The target of 100,000 fresh seeds on the final rules is not met.** A history takes about 50 ms of CPU, and the machine was saturated. With the strict oracle
+and the final ledger, 55,000 seeds in memory found bug 6106 and one error of the oracle, and 1,000 on processes another. After that fix, 15,000 more found a needless
+question (see bug 5101). The table has earlier runs, with the lenient oracle.
 
 | Run | Seeds | Failures | Requests | Kills; restores; empty disks; absences | Clearable, % of debt | Set off; by lifts, % of volume |
 |---|---|---|---|---|---|---|
@@ -81,7 +82,8 @@ On commit 27c78101, which has all changes to the planners, 35,000 further seeds 
 The fix of the queued decision entered the run on processes about halfway. The oracle detects each of the 13 mutations in `mutations.rs` within 30 seeds.
 
 Item 3, with the assumed payment days of the design, weekly exports, no report of the debtor and 1,000 fresh seeds of 180 days: 0.16% of the volume is set off
-on invoices for which a transfer has left the debtor, against 3.42% without windows, and 86% of that volume clears. Lifts are drawn on about 27% of the days.
+on invoices for which a transfer has left the debtor, against 3.42% without windows, and 86% of that volume clears. With ledger version 8 and 300 fresh seeds, these are 0.23%, 2.63% and 87%.
+Lifts are drawn on about 27% of the days.
 
 ## Limits
 

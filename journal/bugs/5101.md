@@ -8,5 +8,5 @@
 - **Fix:** Each booked cent covers news once, and what is not covered is a question. The amounts book nothing. Other money of the same
   amount still passes, because the inputs then equal those of a true attestation. See [unbooked-credits.md](../unbooked-credits.md).
 - **Test:** `reduced_row_stays_out_of_set_offs_beside_other_money`, `posted_day_ends_news_of_money_only_if_enough_is_booked`. The model
-  generates no reduced rows for these sources.
+  has such rows only from before a change of source. Its seed 950004071 found a question about one that an export had closed.
 - **Cost:** A reduction that is not money, such as a discount without a credit note, is a question.

@@ -156,7 +156,9 @@ impl Account<'_> {
                 rows.insert(number, ReducedRow { invoice, open, day, sequence: record.sequence });
             }
         }
-        rows.into_values().filter(|row| row.day < day).collect()
+        // A complete export from the time of `books` has the money of the rows of its days.
+        let exported_day = self.state.get_account(side).statements[side].map(|header| header.posted_through);
+        rows.into_values().filter(|row| row.day < day && Some(row.day) > exported_day).collect()
     }
 
     /// Returns what each row whose cap `day` ends has shown as paid, and the part that is not booked, if there is one.
