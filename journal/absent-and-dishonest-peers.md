@@ -1,6 +1,6 @@
 # Absent, failing and dishonest peers in loop detection
 
-[Batches](../docs/batches.md#absent-links) has the rules. All figures are single runs of the simulator.
+[Batches](../docs/discovery.md#failing-and-dishonest-peers) has the rules. All figures are single runs of the simulator.
 
 ## Waits that added up
 

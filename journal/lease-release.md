@@ -1,7 +1,7 @@
 # Rare batches, and a lease that ends with the trade
 
 This replaces the scheduling of [one lease and one period](batch-scheduling.md) and the votes of [the remainder](remainder.md).
-[Batches](../docs/batches.md) has the rules. Figures are single runs of the simulator with a cleared backlog. The planner and the
+[Batches](../docs/discovery.md#batches) has the rules. Figures are single runs of the simulator with a cleared backlog. The planner and the
 search changed between the tables, but not within a row of the last one.
 
 ## Problem

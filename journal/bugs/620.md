@@ -17,7 +17,7 @@ one batch of invoices and credit notes of 0.01 still added 1,000 entries at a ba
 after the 200th change, against the promise that a lowered limit applies at once. It was reverted. A quota on all entries was not
 built, because it would limit honest bursts.
 
-Version 7 has [quotas](../../docs/trustlines.md#quotas) in the state machine. The options were:
+Version 7 has [quotas](../../docs/ledger.md#quotas) in the state machine. The options were:
 
 | Option | Result |
 |---|---|
