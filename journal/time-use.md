@@ -107,6 +107,11 @@ within seconds. During a backlog, all nodes thus started walks at once. The hubs
 Each figure is one simulated run. The first two rows ran to 92%, and the others to 95%. Each new loop passes a node with new debt, so the chosen rule
 keeps the quick start. The shorter pause at hubs also cut the aborted lifts from 284 to 49; it is not adopted, because its effect on a hub's invoices is not measured.
 
+## After the fix
+
+The simulator has no tunnel that steals cores, and the batches have changed again since. Does the fix hold on the real machines, against 0.4.0?
+That needs the same 100 machines, for the same workload.
+
 ## What stands in the way
 
 1. The fix of the storm has not run on many machines.
