@@ -59,7 +59,8 @@ The model's script for office hours, applied to one of these graphs, gives the s
 ## Size
 
 `tiers` with 8,000 firms (seed 9301, 167,000 invoices) scores 97.1 for 606 messages and 7.2 hops, against 98.4, 419 and 7.0 with 500 firms and late cycles. Its median new cycle waits 667 s.
-With a fixed threshold of 0.4, `uniform` went from 97.6, 480 and 9.9 with 500 firms to 97.1, 609 and 13.0 with 2,000. No larger day was run.
+With a fixed threshold of 0.4, `uniform` went from 97.6, 480 and 9.9 with 500 firms to 97.1, 609 and 13.0 with 2,000.
+With the final threshold and 6,000 firms (seed 9301) it has 97.0, 977 and 18.0, and misses both cost targets. No larger day was run.
 
 ## What failed
 
