@@ -42,3 +42,31 @@ The release's nodes with this generator and report. 500 firms, `--backlog-per-fi
 | Three days of `tiers` with nights, lunch breaks, late cycles and payments | 87.2 | 98.8 | 90.4 | 0 | 203; 3.8 |
 
 With 40% of the firms off, the reference reaches only 75%, so no protocol that needs both ends of an edge can do much better there.
+
+## Real processes against the simulator
+
+The target is a compressed day on 2,000 real processes that keeps P1 to P5 and is within 5 points of the simulator. Commit 64b47090 in the
+dev profile ran on 8 cores of a busy 32-core machine (load average 15 to 420). Each workload was fixed before its first run, and ran once
+on real processes and with simulator seeds 1 to 3.
+
+```sh
+sinbrook testnet generate hubs --firms 2000 --backlog-per-firm 8 --cleared-backlog --live-delay-seconds 30 --live-seconds SECONDS \
+    --live-rate 20 --off-share 0.3 --faults 100 --fault-actions pause,kill,isolate --seed SEED --output-directory workload
+```
+
+| | 900 s, seed 9311: real | Simulated | 240 s, seed 9312: real | Simulated |
+|---|---|---|---|---|
+| Day score | 68.1 | 68.6, 68.6, 68.7 | 5.3 | 11.4, 6.1, 4.6 |
+| Reference | 87.7 | 87.7 | 77.2 | 77.2 |
+| To 90% after the last invoice (s) | 52 | 15, 35, 36 | 140 | 29, 59, 72 |
+| Invoices; refusals; timeouts | 18,000; 0; 11 | The same | 4,800; 0; 13 | The same |
+
+P1 to P5 held in all eight runs. The day of 900 s had 2,656 kills with restarts (most of them the absences), 36 pauses and 30 isolations. Until
+closing time it took 3.9 million messages on real processes, and 3.5 to 3.8 million in the simulator. It meets the target.
+
+The day of 240 s is too short for the comparison: the simulator's own seeds differ by 6.8 points, and one is 6.1 points from the real run.
+The real processes had cancelled almost nothing at closing time, and 100 s later cancelled 80% of the rest within 10 s. One such burst
+before closing time could explain the [earlier 38.9% against 11.1%](correctable-lifts.md), but that workload and build were not run again.
+
+Two results remain open. Both scores are far below the reference, by 20 and 72 points. The real processes also reached 90% later than every
+simulation on both days. On the short day they sent almost no message for 50 s before that, so CPU time is not the cause.
