@@ -110,12 +110,29 @@ keeps the quick start. The shorter pause at hubs also cut the aborted lifts from
 ## After the fix
 
 The simulator has no tunnel that steals cores, and the batches have changed again since. Does the fix hold on the real machines, against 0.4.0?
-That needs the same 100 machines, for the same workload.
+That needs the same 100 machines, for the same workload. These are 100 other machines of that kind, with commit 5e4596b0 and `--target-percent 95`, in this order:
+
+| | D | 0.4.0 | E |
+|---|---|---|---|
+| **To 90%** | **80 s** | **49 s** | **55 s** |
+| The limit for these messages | 24 s | 21 s | 24 s |
+| Messages per trustline until 90%; probes in the whole run | 26.9; 2.5 | 23.5; 2.3 | 25.9; 2.5 |
+| Connecting | 104 s | 71 s | 93 s |
+| Planning, with later batches: half of the machines, 90%, the last | 70, 74, 83 s | | 58, 62, 68 s |
+| Walks | 86, 88, 89 s | | 71, 71, 72 s |
+| Lifts | 70, 74, 78 s | | 49, 52, 56 s |
+| Cores until 90%: idle; disk; hypervisor; nodes; harness | 46; 2; 12; 11; 2% | | 40; 2; 14; 15; 2% |
+| The last machine of the planning | A hub with 2,001 trustlines, 9% idle | | A hub with 3,334 trustlines |
+| Aborted lifts | 139 | 90 | 475 |
+
+P1 to P5 held in all three. **The storm is gone, but most of the loss remains.** Probes fell from 5.2 and 6.7 per trustline, in longer runs, to 2.5, and the mean time only from 79 to 67 s, which is within
+the spread of the runs. From 30 to 50 s, run D sent 15,000 messages of walks a second and its median machine was 62% idle. Both runs had four or five batches, and the simulated
+ones at most one. So I suspect that links which come up late at slow machines make the period grow, until small amounts wait and walks pause. That is not traced.
 
 ## What stands in the way
 
-1. The fix of the storm has not run on many machines.
-2. Without idle time, the 22 messages per trustline of a run without the storm would take 20 s.
+1. **This build takes 55 to 80 s where 0.4.0 takes 45 to 49 s.** On one machine the two are equal.
+2. Both mostly wait. Without idle time, their messages would take 21 to 24 s.
 3. Below that, only fewer messages help. A message costs about twice as much in the tunnel as in the engine, so the engine's CPU time matters little here.
 4. Connecting takes 1.4 to 2.4 times as long as in 0.4.0. In runs A and B the rest belonged to the machine of a hub with 2,501 trustlines.
 5. The slowest 1% of the invoices spend 223 of their 490 ms at the peer. The target for that percentile is 100 ms.
