@@ -67,9 +67,9 @@ The oracle or the owner was wrong in these cases:
 
 ## Results
 
-**The target of 100,000 fresh seeds on the final rules is not met.** A history takes about 50 ms of CPU, and the machine was saturated. With the strict oracle
+**On the final rules (ca6a4d82), 100,000 fresh seeds pass in memory and 1,000 on processes.** A history takes about 50 ms of CPU. With the strict oracle
 and the final ledger, 55,000 seeds in memory found bug 6106 and one error of the oracle, and 1,000 on processes another. After that fix, 15,000 more found a needless
-question (see bug 5101). On the final rules, 50,000 seeds from 1,000,000,000 and 1,050,000,000 pass in memory. The table has earlier runs, with the lenient oracle.
+question (see bug 5101). The final seeds start at 1,000,000,000 and 1,050,000,000 (25,000 each), at 1,400,000,000, and on processes at 1,300,000,000. The table has earlier runs, with the lenient oracle.
 
 | Run | Seeds | Failures | Requests | Kills; restores; empty disks; absences | Clearable, % of debt | Set off; by lifts, % of volume |
 |---|---|---|---|---|---|---|

@@ -5,7 +5,7 @@
 //! `*Due Date` matches `due_date`.
 //!
 //! ```
-//! # use crate::table::Table;
+//! # use sinbrook_formats::table::Table;
 //! let table = Table::open("Limits\n\nLender;Limit\nmill;1.240,50\n".as_bytes(), &["lender", "limit"])?;
 //! let (lender, limit) = (table.get_column("lender")?, table.get_column("limit")?);
 //! for row in table.read_rows() {
@@ -13,7 +13,7 @@
 //!     assert_eq!((row.number, row.get_text(lender)), (4, "mill"));
 //!     assert_eq!(row.parse_amount(limit)?.to_string(), "1240.50");
 //! }
-//! # Ok::<(), crate::table::TableError>(())
+//! # Ok::<(), sinbrook_formats::table::TableError>(())
 //! ```
 
 mod currency;
