@@ -77,7 +77,7 @@ pub enum ImportError {
     /// A CSV row is malformed or ambiguous.
     #[error(transparent)]
     Table(#[from] TableError),
-    /// The file is no valid UBL or CII document.
+    /// The file is no valid e-invoice.
     #[error("e-invoice: {0}")]
     Xml(String),
     /// The file is no valid camt document.

@@ -22,6 +22,10 @@ pub enum Layout {
     Ubl,
     /// UN/CEFACT Cross Industry Invoice, which ZUGFeRD and Factur-X use.
     Cii,
+    /// Poland's KSeF, schema FA(2) or FA(3).
+    Ksef,
+    /// Italy's FatturaPA.
+    Fatturapa,
 }
 
 /// What a column means. Fields choose their columns in this order.

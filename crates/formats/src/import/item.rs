@@ -276,7 +276,7 @@ impl ParsedFile {
 
     /// Returns whether it has e-invoices, which show no payment that followed their issue.
     pub fn is_e_invoice(&self) -> bool {
-        matches!(self.layout, Layout::Ubl | Layout::Cii)
+        matches!(self.layout, Layout::Ubl | Layout::Cii | Layout::Ksef | Layout::Fatturapa)
     }
 
     /// Returns the side that it lists, or most likely lists while that needs confirmation.

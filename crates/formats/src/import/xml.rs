@@ -80,6 +80,16 @@ pub(super) fn find_text(parent: Node, paths: &[&str]) -> Option<String> {
     list_texts(parent, paths).into_iter().next()
 }
 
+pub(super) fn get_text(parent: Node, path: &str) -> Result<String, String> {
+    find_text(parent, &[path]).ok_or_else(|| describe_missing(path))
+}
+
+/// Returns the earliest of the dates at `path`.
+pub(super) fn read_first_date(parent: Node, path: &str) -> Result<Option<Date>, String> {
+    let dates: Result<Vec<_>, _> = list_texts(parent, &[path]).iter().map(|text| parse_date(text, None)).collect();
+    Ok(dates.map_err(|error| format!("element {path}: {error}"))?.into_iter().min())
+}
+
 pub(super) fn read_date(parent: Node, paths: &[&str]) -> Result<Option<Date>, String> {
     let date = find_text(parent, paths).map(|text| parse_date(&text, None));
     date.transpose().map_err(|error| format!("element {}: {error}", paths[0]))
@@ -92,6 +102,11 @@ pub(super) fn read_amount(element: Node) -> Result<Amount, String> {
         return Err(format!("element {name}: amount {text:?} has a comma; XML amounts have only a decimal point"));
     }
     parse_decimal(&text, Some(DecimalSeparator::Point)).map_err(|error| format!("element {name}: {error}"))
+}
+
+pub(super) fn sum_amounts(parent: Node, path: &str) -> Result<Amount, String> {
+    let amounts: Result<Vec<_>, _> = find_elements(parent, path).into_iter().map(read_amount).collect();
+    amounts.map(Amount::sum_capped)
 }
 
 pub(super) fn describe_missing(path: &str) -> String {

@@ -1,4 +1,4 @@
-//! Reads EN 16931 e-invoices.
+//! Finds the e-invoices in an XML file, and reads those of EN 16931.
 
 use roxmltree::Node;
 use sinbrook_protocol::Amount;
@@ -6,6 +6,7 @@ use sinbrook_protocol::ledger::Exclusion;
 
 use super::status::{find_method_exclusion, has_word};
 use super::syntax::{SYNTAXES, Syntax};
+use super::{fatturapa, ksef};
 use crate::import::columns::ColumnMapping;
 use crate::import::field::{Field, Layout};
 use crate::import::item::{Closure, FileSide, ImportItem, ItemExclusion, ItemKind, ItemStatus, ParsedFile};
@@ -16,7 +17,7 @@ use crate::import::xml::{
 };
 
 /// A party has no more names and identifiers that matter. It bounds the comparison of two parties.
-const MAX_PARTY_NAME_COUNT: usize = 32;
+pub(super) const MAX_PARTY_NAME_COUNT: usize = 32;
 /// The most invoices that one correction may replace. Each gets a row.
 const MAX_CORRECTED_COUNT: usize = 100;
 /// The types of the partial and final invoices of construction work, whose totals may be those of all work so far.
@@ -73,11 +74,19 @@ pub(super) fn parse_einvoices(text: &str, mapping: &ColumnMapping) -> Result<Par
         if let Some(syntax) = SYNTAXES.iter().find(is_root) {
             file.layout = syntax.layout;
             add_document(&mut file, root, syntax, mapping)?;
+        } else if ksef::is_root(root) {
+            file.layout = Layout::Ksef;
+            file.items.push(ksef::read_item(root, mapping)?);
+        } else if fatturapa::is_root(root) {
+            file.layout = Layout::Fatturapa;
+            fatturapa::add_documents(&mut file, root, mapping)?;
         }
     }
     if file.count_documents() == 0 {
         let name = document.root_element().tag_name();
-        return Err(format!("{name:?} is not a UBL Invoice, a UBL CreditNote or a CrossIndustryInvoice"));
+        return Err(format!(
+            "{name:?} is not a UBL Invoice, a UBL CreditNote, a CrossIndustryInvoice, a KSeF Faktura or a FatturaElettronica"
+        ));
     }
     Ok(file)
 }
@@ -93,10 +102,7 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
     let is_credit_note = root.tag_name().name() == "CreditNote" || document_type == DocumentType::CreditNote;
     let kind = if is_credit_note { ItemKind::CreditNote } else { ItemKind::Invoice };
     let mut item = ImportItem { kind, ..read_item(root, syntax)? };
-    if is_credit_note && item.amount < Amount::ZERO {
-        let reason = "it is a credit note with a negative amount, which may lower or raise the debt; issue it by hand";
-        (item.amount, item.total, item.status) = (-item.amount, None, ItemStatus::Unclear(reason.into()));
-    }
+    refuse_negative_credit_note(&mut item);
     let references: Vec<_> = item.list_references().cloned().collect();
     item = item.normalize_sign();
     let is_test = matches!(find_text(root, syntax.test_indicator).as_deref(), Some("true" | "1"));
@@ -127,10 +133,7 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
             return Ok(());
         }
         DocumentType::Receipt if !mapping.is_given(Field::Kind) => {
-            let reason = format!(
-                "its type {code} repeats a cash register's receipt; if it is owed, set the option columns to kind="
-            );
-            item.status = ItemStatus::Closed(Closure::Void, reason);
+            item.status = describe_receipt(&format!("type {code}"))
         }
         _ if let Some(code) = paid_process.filter(|_| is_invoice && may_be_collected) => {
             let reason = format!(
@@ -142,6 +145,20 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
     }
     file.items.push(item.normalize_sign());
     Ok(())
+}
+
+pub(super) fn refuse_negative_credit_note(item: &mut ImportItem) {
+    if item.kind == ItemKind::CreditNote && item.amount < Amount::ZERO {
+        let reason = "it is a credit note with a negative amount, which may lower or raise the debt; issue it by hand";
+        (item.amount, item.total, item.status) = (-item.amount, None, ItemStatus::Unclear(reason.into()));
+    }
+}
+
+/// Returns the status of a document whose `marker` says that a cash register has recorded its sale.
+pub(super) fn describe_receipt(marker: &str) -> ItemStatus {
+    let reason =
+        format!("its {marker} repeats a cash register's receipt; if it is owed, set the option columns to kind=");
+    ItemStatus::Closed(Closure::Void, reason)
 }
 
 /// Returns why the document may be paid, collected or refunded without a transfer by the customer.

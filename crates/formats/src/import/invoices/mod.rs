@@ -4,7 +4,9 @@ mod amounts;
 mod bank_layout;
 mod csv;
 mod einvoice;
+mod fatturapa;
 mod headings;
+mod ksef;
 pub(super) mod pdf;
 mod plausibility;
 mod rows;
@@ -21,7 +23,7 @@ use super::format::{FormatOptions, decode_file, is_xml};
 use super::item::ParsedFile;
 use super::vocabulary::VOCABULARY;
 
-/// Reads a CSV, UBL, CII or PDF file.
+/// Reads a CSV file, an e-invoice, or a PDF file that embeds one.
 ///
 /// A malformed row fails the whole file, so a misread file is never posted in part.
 pub fn parse_file(bytes: &[u8], options: &FormatOptions) -> Result<ParsedFile, ImportError> {

@@ -51,7 +51,7 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
     router.routes(routes!(get_layouts)).merge(sources::build_router())
 }
 
-/// Import a CSV, UBL, CII, ZUGFeRD or Factur-X file
+/// Import a CSV, UBL, CII, ZUGFeRD, Factur-X, KSeF or FatturaPA file
 ///
 /// It posts the new documents, and keeps out of set-offs what the file no longer shows as open. With `complete` and the
 /// source `books`, it overwrites the open amounts on every trustline. A malformed or ambiguous file changes nothing.

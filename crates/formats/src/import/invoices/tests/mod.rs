@@ -3,6 +3,7 @@ mod confirmation;
 mod contradictions;
 mod einvoices;
 mod layouts;
+mod national;
 mod plausibility;
 mod sides;
 mod statuses;

@@ -107,8 +107,8 @@ export function createInvoiceImport() {
   return createUploadCards({
     title: "Invoice files",
     note:
-      "CSV from Xero, QuickBooks, Sage 50 or Odoo, CSV with counterparty, number and amount, or UBL, CII, ZUGFeRD and " +
-      "Factur-X e-invoices. You see a preview first.",
+      "CSV from Xero, QuickBooks, Sage 50 or Odoo, CSV with counterparty, number and amount, or UBL, CII, ZUGFeRD, " +
+      "Factur-X, KSeF and FatturaPA e-invoices. You see a preview first.",
     isMultiple: true,
     fields: [
       { name: "complete", type: "checkbox", hint: "With the source books, it then sets every customer's balance." },
