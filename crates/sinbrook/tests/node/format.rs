@@ -9,6 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use sinbrook_client::Client;
 use sinbrook_protocol::storage::{Write, WriteBatch};
 use sinbrook_protocol::{LinkId, Signer, Time, TrustlineId};
 use sinbrook_store::config::load_identity;
@@ -18,11 +19,11 @@ use tempfile::TempDir;
 
 use crate::books::get_stdout;
 use crate::recovery::take_ledger;
-use crate::support::{TestNode, build_command, wait_for_agreement, wait_until};
+use crate::support::{TestNode, build_command, get_error, wait_for_agreement, wait_until};
 
 /// Stands for format 5 as release 0.4.0 itself has written it.
 const RELEASED_FORMAT_5: u8 = u8::MAX;
-const FORMAT_VERSIONS: [u8; 7] = [1, 2, 3, 4, 5, RELEASED_FORMAT_5, 6];
+const FORMAT_VERSIONS: [u8; 8] = [1, 2, 3, 4, 5, RELEASED_FORMAT_5, 6, 7];
 
 fn get_fixture_path(file_name: &str) -> String {
     format!("{}/tests/fixtures/{file_name}", env!("CARGO_MANIFEST_DIR"))
@@ -318,16 +319,18 @@ const STORED_FIELDS: [(&str, &[&str]); 5] = [
 ];
 
 #[test]
-fn keeps_each_source_of_format_6_in_a_directory_an_encrypted_backup_and_a_recovery_record() {
+fn keeps_each_source_from_format_6_on_in_a_directory_an_encrypted_backup_and_a_recovery_record() {
     for names in [["winery", "bar"], ["orchard", "grocer"], ["nursery", "florist"], ["brewery", "inn"]] {
-        ["directory", "backup", "record"].into_iter().for_each(|origin| check_source(names, origin));
+        for origin in ["directory", "backup", "record"] {
+            (6..=7).for_each(|format_version| check_source(format_version, names, origin));
+        }
     }
 }
 
 /// Starts the first of `names` from `origin`, and compares its lists with those of the archive. The thief does not run,
 /// so its log can only come from that origin.
-fn check_source(names @ [name, peer_name]: [&str; 2], origin: &str) {
-    let archive = extract_archive(6);
+fn check_source(format_version: u8, names @ [name, peer_name]: [&str; 2], origin: &str) {
+    let archive = extract_archive(format_version);
     let get_path = |suffix: &str| archive.path().join(format!("{name}{suffix}"));
     let read_json = |list: &str| -> Value {
         serde_json::from_slice(&fs::read(get_path(&format!("-{list}.json"))).unwrap()).unwrap()
@@ -377,8 +380,12 @@ fn check_source(names @ [name, peer_name]: [&str; 2], origin: &str) {
 }
 
 #[test]
-fn keeps_the_provisional_amounts_of_format_6_until_they_are_final() {
-    let archive = extract_archive(6);
+fn keeps_the_provisional_amounts_from_format_6_on_until_they_are_final() {
+    (6..=7).for_each(check_provisional_amounts);
+}
+
+fn check_provisional_amounts(format_version: u8) {
+    let archive = extract_archive(format_version);
     let mut nodes = ["mill", "farm"].map(|name| load_node(&archive, name));
     let arguments = ["trustlines", "--search", "farm"];
     start_nodes(&mut nodes[..1]);
@@ -391,6 +398,34 @@ fn keeps_the_provisional_amounts_of_format_6_until_they_are_final() {
     let invoices =
         list_fields(mill, &["invoices", "--direction", "payable", "--search", "farm"], &["number", "remainder"]);
     assert_eq!(invoices, json!([["second", "35.00"], ["first", "5.00"]]));
+}
+
+#[test]
+fn keeps_the_logins_authors_and_audit_records_of_format_7() {
+    for origin in ["directory", "backup"] {
+        let archive = extract_archive(7);
+        let read_file = |file_name: &str| fs::read_to_string(archive.path().join(file_name)).unwrap();
+        let mut nodes = ["press", "shop"].map(|name| load_node(&archive, name));
+        if origin == "backup" {
+            restore_fixture(&nodes[0], archive.path().join("press.backup").to_str().unwrap());
+        }
+        start_nodes(&mut nodes);
+        let press = &nodes[0];
+        for (arguments, file_name) in
+            [(&["audit"][..], "press-audit.json"), (&["audit", "shop", "Re 8"], "press-authors.json")]
+        {
+            let expected: Value = serde_json::from_str(&read_file(file_name)).unwrap();
+            assert_eq!(press.run_json(arguments), expected, "{origin}");
+        }
+        if origin == "directory" {
+            let connect_client = |token: &str| Client::new(&press.config.get_api_url(), token.trim());
+            let get_access = |file_name| connect_client(&read_file(file_name)).get::<Value>("/v1/access", &[]);
+            assert_eq!(get_access("erp.token").unwrap()["role"], "clerk");
+            assert_eq!(get_error(get_access("former.token")).0, 401);
+            let credentials = json!({"name": "Anna", "password": "flour and water"});
+            connect_client("").post::<Value>("/v1/session", &credentials).unwrap();
+        }
+    }
 }
 
 #[test]
