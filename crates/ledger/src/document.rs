@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::deserialize_bounded;
 use crate::statement::validate_sum;
 use crate::{
-    Amount, CreditOrigin, Date, Exclusion, ItemList, PendingCredit, Profile, ProfileV1, Rejection, Setting, Side,
-    Source, Statement, Terms,
+    Amount, BankDetails, CreditOrigin, Date, Exclusion, ItemList, PendingCredit, Profile, ProfileV1, Rejection,
+    Setting, Side, Source, Statement, Terms,
 };
 
 const MAX_TEXT_BYTES: usize = 200;
@@ -180,6 +180,8 @@ pub enum DocumentBody {
     },
     /// Makes the provisional amounts a final set-off, except what open reservations would restore.
     Finalize,
+    /// States the account to which the issuer wants to be paid. It changes no state.
+    BankDetails(Box<BankDetails>),
 }
 
 /// The fields that both kinds of invoices have.
@@ -245,7 +247,7 @@ pub enum DocumentKind {
     Statement = 9,
     PendingCredit = 10,
     Dismissal = 11,
-    /// Every other document of ledger version 7.
+    /// Every other document of ledger version 7 or later.
     Account = 12,
 }
 
@@ -269,6 +271,7 @@ impl DocumentBody {
     /// See [`Operation::get_ledger_version`](crate::Operation::get_ledger_version).
     pub fn get_ledger_version(&self) -> u16 {
         match self {
+            Self::BankDetails(_) => 9,
             Self::Source { .. }
             | Self::ImportedInvoice { .. }
             | Self::Statement(_)
@@ -321,6 +324,7 @@ impl Document {
             | DocumentBody::Cap { .. }
             | DocumentBody::Exclude { .. }
             | DocumentBody::ApproveIncrease { .. }
+            | DocumentBody::BankDetails(_)
             | DocumentBody::Finalize => DocumentKind::Account,
         }
     }
@@ -511,6 +515,7 @@ impl Document {
             DocumentBody::DatedPayment { .. } | DocumentBody::Transfer { .. } | DocumentBody::BankPayment { .. } => {
                 validate_date("value_date", self.get_date())?
             }
+            DocumentBody::BankDetails(details) => details.validate()?,
             DocumentBody::Acknowledgement { payment, .. } => validate_text("payment", payment)?,
             _ => {}
         }

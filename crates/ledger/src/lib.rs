@@ -2,6 +2,7 @@
 
 mod account;
 pub mod amount;
+mod bank_details;
 pub mod currency;
 mod document;
 mod effects;
@@ -27,6 +28,7 @@ pub mod time;
 
 pub use account::{CreditOrigin, Exclusion, ItemList, PendingCredit, Source};
 pub use amount::Amount;
+pub use bank_details::BankDetails;
 pub use document::{
     Document, DocumentBody, DocumentKey, DocumentKind, HoldReason, InvoiceFields, MAX_NAMED_INVOICES, ReleaseTarget,
     validate_invoice_numbers,

@@ -5,8 +5,8 @@ use sinbrook_formats::calendar::{to_civil_date, to_timestamp};
 use sinbrook_formats::import::find_note_text;
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::{
-    CreditOrigin, Direction, Document, DocumentBody, DocumentKind, EntryRules, Exclusion, HoldReason, Operation,
-    Outcome, PendingCredit, Reserve, Side, Sides, Source,
+    BankDetails, CreditOrigin, Direction, Document, DocumentBody, DocumentKind, EntryRules, Exclusion, HoldReason,
+    Operation, Outcome, PendingCredit, Reserve, Side, Sides, Source,
 };
 use sinbrook_protocol::storage::StoredEntry;
 use sinbrook_protocol::{Amount, Digest, PublicKey};
@@ -181,6 +181,10 @@ pub enum EntryContent {
         invoice: String,
         amount: Amount,
     },
+    BankDetails {
+        issuer: String,
+        bank_details: Box<BankDetails>,
+    },
 }
 
 /// How a reservation ended.
@@ -269,6 +273,7 @@ fn describe_document(document: Document, side: Side, firms: &Sides<Firm>, held: 
             EntryContent::Release { number: announcement, debtor: firms[side.get_opposite()].name.clone() }
         }
         DocumentBody::Close => EntryContent::Close { issuer },
+        DocumentBody::BankDetails(bank_details) => EntryContent::BankDetails { issuer, bank_details },
         DocumentBody::Finalize => EntryContent::Finalize { issuer },
         DocumentBody::Source { source, posted_through } => {
             EntryContent::Source { creditor, source, posted_through: posted_through.map(to_civil_date) }

@@ -45,6 +45,7 @@ enum UnsavedKind {
     Cap,
     Exclusion,
     Finalization,
+    BankDetails,
 }
 
 /// A document of this firm that is not in its trustline's log.
@@ -92,6 +93,7 @@ impl UnsavedDocument {
             (_, DocumentBody::PostedThrough { .. }) => UnsavedKind::PostedThrough,
             (_, DocumentBody::Cap { .. }) => UnsavedKind::Cap,
             (_, DocumentBody::Exclude { .. }) => UnsavedKind::Exclusion,
+            (_, DocumentBody::BankDetails(_)) => UnsavedKind::BankDetails,
             (DocumentKind::Account, _) => UnsavedKind::Finalization,
         };
         let direction = match document.get_creditor(trustline.side) {

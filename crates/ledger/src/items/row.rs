@@ -221,6 +221,11 @@ impl ItemId {
         self.due_date == CREDIT_DATE
     }
 
+    /// Returns an invoice's due date, else its issue date, else its booking date.
+    pub fn get_due_date(self) -> Date {
+        self.due_date
+    }
+
     pub(super) fn get_due_position(self) -> Position {
         Position { rank: self.due_date.0, sequence: self.sequence }
     }

@@ -57,6 +57,7 @@ impl DocumentRules<'_> {
                     (limits.approved, limits.debited) = (Some(amount), Amount::ZERO)
                 })?;
             }
+            DocumentBody::BankDetails(_) => {}
             DocumentBody::Finalize => self.state.finalize_early(self.entry, self.history),
         }
         Ok(applied)

@@ -241,6 +241,7 @@ impl Account {
                 Side::ALL.into_iter().for_each(|debtor| self.lifts.make_due(debtor));
                 self.finalize_due_amount();
             }
+            DocumentBody::BankDetails(_) => {}
             DocumentBody::Close => self.is_closed[issuer] = true,
             _ if matches!(document.get_kind(), DocumentKind::Open | DocumentKind::Limit) => {
                 self.apply_settings(issuer, document.get_settings());

@@ -16,7 +16,8 @@ use sinbrook_protocol::{Amount, Date, TrustlineId};
 /// Returns whether `entry` has a document that the model of typed documents lacks.
 pub(super) fn is_import(entry: &Entry) -> bool {
     let Operation::Document(Document { body, .. }) = &entry.operation else { return false };
-    body.get_ledger_version() >= 7 && !matches!(body, DocumentBody::Finalize | DocumentBody::Amend(_))
+    body.get_ledger_version() >= 7
+        && !matches!(body, DocumentBody::Finalize | DocumentBody::BankDetails(_) | DocumentBody::Amend(_))
 }
 
 /// What the ledger says that an entry has done.
