@@ -6,12 +6,11 @@ use jiff::civil::Date;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::currency::get_decimal_count;
 
-use super::columns::{ColumnMapping, split_header};
+use super::columns::{ColumnMapping, split_header, split_sign_suffix};
 use super::dates::{DateOrder, is_date, parse_date};
 use super::error::ImportError;
 use super::field::Field;
 use super::format::FormatOptions;
-use super::invoices::side::split_sign_suffix;
 use super::item::FileSide;
 use super::vocabulary::VOCABULARY;
 use crate::table::{

@@ -11,7 +11,7 @@ use super::dates::is_date;
 use super::error::{ImportError, MAX_LINE_COUNT};
 use super::field::Field;
 use super::format::FormatOptions;
-use super::invoices::side::split_sign_suffix;
+use super::item::FileSide;
 use super::layout::ColumnLayout;
 use super::vocabulary::{RowStatus, VOCABULARY, WordList, fold_word};
 use crate::table::{
@@ -321,5 +321,26 @@ fn classify_value(text: &str) -> ValueType {
         _ if VOCABULARY.get_status(text) != RowStatus::Unknown => ValueType::Text,
         _ if (2..=3).contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_uppercase()) => ValueType::Region,
         _ => ValueType::Text,
+    }
+}
+
+pub(super) fn read_flag(text: &str, if_set: RowStatus, if_unset: RowStatus) -> RowStatus {
+    match parse_numeric_flag(text) {
+        Some(true) => if_set,
+        Some(false) => if_unset,
+        None if VOCABULARY.words.yes.contains(text) => if_set,
+        None if VOCABULARY.words.no.contains(text) => if_unset,
+        None => VOCABULARY.get_status(text),
+    }
+}
+
+/// Separates the suffix `Dr` or `Cr` from an amount, and returns the side on which that amount is positive.
+pub(super) fn split_sign_suffix(text: &str) -> (&str, Option<FileSide>) {
+    let text_without_point = text.strip_suffix('.').unwrap_or(text);
+    let parts = text_without_point.split_at_checked(text_without_point.len().saturating_sub(2));
+    match parts.filter(|(amount, _)| amount.trim_end().ends_with(|character: char| character.is_ascii_digit())) {
+        Some((amount, suffix)) if suffix.eq_ignore_ascii_case("dr") => (amount.trim_end(), Some(FileSide::Receivables)),
+        Some((amount, suffix)) if suffix.eq_ignore_ascii_case("cr") => (amount.trim_end(), Some(FileSide::Payables)),
+        _ => (text, None),
     }
 }

@@ -12,7 +12,6 @@ use utoipa::ToSchema;
 
 use super::error::ImportError;
 use super::field::Layout;
-use super::invoices::side::SideDecision;
 use super::layout::ColumnLayout;
 use crate::numbers::get_number_key;
 
@@ -354,4 +353,15 @@ impl FileSide {
     pub fn get_list(self) -> ItemList {
         if self == Self::Receivables { ItemList::Receivables } else { ItemList::Payables }
     }
+}
+
+/// The side of a file, and what its owner still has to confirm or has confirmed.
+#[derive(Clone, Debug, Default)]
+pub struct SideDecision {
+    /// The side that it lists, or most likely lists.
+    pub side: FileSide,
+    /// Why the side needs confirmation.
+    pub question: Option<String>,
+    /// The entry to add to the node's confirmed layouts.
+    pub confirmation: Option<(String, String)>,
 }

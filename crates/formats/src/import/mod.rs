@@ -5,6 +5,7 @@
 
 pub mod bank;
 mod cells;
+mod column_review;
 mod columns;
 pub mod dates;
 mod error;

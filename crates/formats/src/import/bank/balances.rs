@@ -6,7 +6,7 @@ use std::hash::{BuildHasher, RandomState};
 use jiff::civil::Date;
 use sinbrook_protocol::Amount;
 
-use super::direction::read_signed_amount;
+use super::written_amount::read_signed_amount;
 use crate::import::cells::CellReader;
 use crate::import::field::Field;
 use crate::table::Row;

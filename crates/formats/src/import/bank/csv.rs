@@ -14,12 +14,12 @@ use super::unknown_columns::{
     MAX_DESCRIPTIVE_COLUMN_COUNT, assign_by_values, ignore_descriptive_columns, mentions_field,
 };
 use crate::import::cells::CellReader;
+use crate::import::column_review::build_column_layout;
 use crate::import::columns::{ColumnMapping, find_heading_currency};
 use crate::import::dates::is_date;
 use crate::import::error::{ImportError, check_document_count};
 use crate::import::field::Field;
 use crate::import::format::FormatOptions;
-use crate::import::layout::ColumnLayout;
 use crate::import::vocabulary::VOCABULARY;
 use crate::table::{Column, Row, Table, TableError, is_blank};
 
@@ -46,7 +46,7 @@ pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankS
     let balances = BalanceEvidence::from_cells(&cells);
     let direction = DirectionReader::new(&cells, &balances);
     ignore_descriptive_columns(&mut cells, &mapping, direction.is_signed());
-    let mut statement = BankStatement { column_layout: ColumnLayout::new(&cells, &mapping), ..Default::default() };
+    let mut statement = BankStatement { column_layout: build_column_layout(&cells, &mapping), ..Default::default() };
     let mut unread_columns: Vec<_> = cells.list_unassigned_columns().chain(cells.list_columns(Field::Ignore)).collect();
     let is_name =
         |column: &Column| !mapping.is_given(Field::Counterparty) && mentions_field(column, &[Field::Counterparty]);

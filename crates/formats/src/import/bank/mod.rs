@@ -17,6 +17,7 @@ mod status;
 mod tests;
 mod text;
 mod unknown_columns;
+mod written_amount;
 
 pub use attribution::{KnownNumber, NumberIndex, NumberKind};
 pub use payers::{Payer, PayerIndex};

@@ -8,12 +8,12 @@ use sinbrook_protocol::Amount;
 
 use super::rows::{AmountScope, RowContent, RowReader, UNSIGNED_DEBIT_CAUSE};
 use crate::import::cells::CellReader;
+use crate::import::column_review::build_column_layout;
 use crate::import::columns::ColumnMapping;
 use crate::import::dates::DateOrder;
 use crate::import::error::{ImportError, MAX_DOCUMENT_COUNT, check_document_count};
 use crate::import::field::Layout;
 use crate::import::item::{ImportItem, ItemKind, ItemStatus, ParsedFile};
-use crate::import::layout::ColumnLayout;
 use crate::import::vocabulary::{VOCABULARY, WordList, fold_word};
 use crate::numbers::{format_missing_number, get_number_key};
 use crate::table::{Column, Row, TableError, fold_case, to_nfc};
@@ -62,7 +62,7 @@ pub(super) fn parse_csv(text: Cow<str>, mut mapping: ColumnMapping) -> Result<Pa
     let mut cells = CellReader::new(&table, &mapping)?;
     let layout = apply_known_layout(&mut cells, &mapping);
     let mut reader = RowReader::new(cells, layout, &mapping)?;
-    let (side, column_layout) = (reader.side.clone(), ColumnLayout::new(&reader.cells, &mapping));
+    let (side, column_layout) = (reader.side.clone(), build_column_layout(&reader.cells, &mapping));
     let file = ParsedFile { layout, side, column_layout, ..ParsedFile::default() };
     let is_transaction_column =
         |column: &Column| layout == Layout::Sage && VOCABULARY.words.transaction_numbers.contains(column.name);

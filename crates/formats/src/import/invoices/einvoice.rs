@@ -4,8 +4,8 @@ use roxmltree::Node;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::Exclusion;
 
-use super::status::{find_method_exclusion, has_word};
-use super::syntax::{SYNTAXES, Syntax};
+use super::status::{describe_receipt, find_method_exclusion, has_word, refuse_negative_credit_note};
+use super::syntax::{MAX_PARTY_NAME_COUNT, SYNTAXES, Syntax};
 use super::{fatturapa, ksef};
 use crate::import::columns::ColumnMapping;
 use crate::import::field::{Field, Layout};
@@ -16,8 +16,6 @@ use crate::import::xml::{
     describe_missing, find_elements, find_text, get_element, list_texts, parse_document, read_amount, read_date,
 };
 
-/// A party has no more names and identifiers that matter. It bounds the comparison of two parties.
-pub(super) const MAX_PARTY_NAME_COUNT: usize = 32;
 /// The most invoices that one correction may replace. Each gets a row.
 const MAX_CORRECTED_COUNT: usize = 100;
 /// The types of the partial and final invoices of construction work, whose totals may be those of all work so far.
@@ -145,20 +143,6 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
     }
     file.items.push(item.normalize_sign());
     Ok(())
-}
-
-pub(super) fn refuse_negative_credit_note(item: &mut ImportItem) {
-    if item.kind == ItemKind::CreditNote && item.amount < Amount::ZERO {
-        let reason = "it is a credit note with a negative amount, which may lower or raise the debt; issue it by hand";
-        (item.amount, item.total, item.status) = (-item.amount, None, ItemStatus::Unclear(reason.into()));
-    }
-}
-
-/// Returns the status of a document whose `marker` says that a cash register has recorded its sale.
-pub(super) fn describe_receipt(marker: &str) -> ItemStatus {
-    let reason =
-        format!("its {marker} repeats a cash register's receipt; if it is owed, set the option columns to kind=");
-    ItemStatus::Closed(Closure::Void, reason)
 }
 
 /// Returns why the document may be paid, collected or refunded without a transfer by the customer.

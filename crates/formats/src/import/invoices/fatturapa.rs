@@ -4,8 +4,8 @@ use roxmltree::Node;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::Exclusion;
 
-use super::einvoice::{MAX_PARTY_NAME_COUNT, refuse_negative_credit_note};
-use super::status::has_word;
+use super::status::{has_word, refuse_negative_credit_note};
+use super::syntax::MAX_PARTY_NAME_COUNT;
 use crate::import::columns::ColumnMapping;
 use crate::import::field::Field;
 use crate::import::item::{ImportItem, ItemExclusion, ItemKind, ItemStatus, ParsedFile};

@@ -4,8 +4,8 @@ use roxmltree::Node;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::Exclusion;
 
-use super::einvoice::{MAX_PARTY_NAME_COUNT, describe_receipt};
-use super::status::{find_method_exclusion, has_word};
+use super::status::{describe_receipt, find_method_exclusion, has_word};
+use super::syntax::MAX_PARTY_NAME_COUNT;
 use crate::import::columns::ColumnMapping;
 use crate::import::field::Field;
 use crate::import::item::{Closure, ImportItem, ItemExclusion, ItemStatus};

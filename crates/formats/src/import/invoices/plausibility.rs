@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use sinbrook_protocol::Amount;
 
-use super::status::read_flag;
 use crate::import::cells::CellReader;
+use crate::import::columns::read_flag;
 use crate::import::columns::{ColumnMapping, split_header};
 use crate::import::field::{Field, Layout};
 use crate::import::vocabulary::{RowStatus, RowType, VOCABULARY, fold_word};

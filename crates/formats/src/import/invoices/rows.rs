@@ -9,14 +9,16 @@ use super::amounts::{AmountReader, RowAmounts, list_converted_columns};
 use super::bank_layout::check_no_bank_statement;
 use super::headings::HeadingReader;
 use super::plausibility::unassign_implausible_columns;
-use super::side::{SideDecision, SideEvidence, find_type_prefix, is_heading_row};
+use super::side::{SideEvidence, find_type_prefix, is_heading_row};
 use super::status::{find_exclusion, find_text_ambiguity, has_word, read_status};
 use super::totals::TotalTracker;
 use crate::import::cells::CellReader;
 use crate::import::columns::ColumnMapping;
 use crate::import::error::ImportError;
 use crate::import::field::{Field, Layout};
-use crate::import::item::{Closure, FileSide, ImportItem, ItemExclusion, ItemKind, ItemStatus, SkippedItem};
+use crate::import::item::{
+    Closure, FileSide, ImportItem, ItemExclusion, ItemKind, ItemStatus, SideDecision, SkippedItem,
+};
 use crate::import::matching::MAX_JOB_DEPTH;
 use crate::import::vocabulary::{RowStatus, RowType, VOCABULARY, fold_word};
 use crate::table::{Column, Row, TableError, is_blank, to_nfc};

@@ -6,10 +6,10 @@
 use std::collections::{BTreeSet, HashSet};
 
 use crate::import::cells::CellReader;
-use crate::import::columns::{ColumnMapping, get_header_key};
+use crate::import::columns::{ColumnMapping, get_header_key, split_sign_suffix};
 use crate::import::error::ImportError;
 use crate::import::field::Field;
-use crate::import::item::FileSide;
+use crate::import::item::{FileSide, SideDecision};
 use crate::import::vocabulary::{RowStatus, RowType, VOCABULARY, fold_word};
 use crate::table::{Row, is_blank, is_common_currency_code};
 
@@ -31,16 +31,6 @@ pub(super) struct SideEvidence {
     pub has_bills: bool,
     /// A row has a type such as `Invoice`.
     pub has_invoices: bool,
-}
-
-/// The side of a file, and what its owner still has to confirm or has confirmed.
-#[derive(Clone, Debug, Default)]
-pub struct SideDecision {
-    pub side: FileSide,
-    /// Why the side needs confirmation.
-    pub question: Option<String>,
-    /// The entry to add to the node's confirmed layouts.
-    pub confirmation: Option<(String, String)>,
 }
 
 impl SideEvidence {
@@ -174,17 +164,6 @@ pub(super) fn is_heading_row(row: &Row) -> bool {
 pub(super) fn find_type_prefix<'r>(cells: &CellReader, row: &'r Row) -> Option<&'r str> {
     let prefix = cells.find_text(row, Field::Number)?.split(|character: char| !character.is_alphabetic()).next()?;
     (prefix.len() >= MIN_PREFIX_BYTES).then_some(prefix)
-}
-
-/// Separates the suffix `Dr` or `Cr` from an amount, and returns the side on which that amount is positive.
-pub fn split_sign_suffix(text: &str) -> (&str, Option<FileSide>) {
-    let text_without_point = text.strip_suffix('.').unwrap_or(text);
-    let parts = text_without_point.split_at_checked(text_without_point.len().saturating_sub(2));
-    match parts.filter(|(amount, _)| amount.trim_end().ends_with(|character: char| character.is_ascii_digit())) {
-        Some((amount, suffix)) if suffix.eq_ignore_ascii_case("dr") => (amount.trim_end(), Some(FileSide::Receivables)),
-        Some((amount, suffix)) if suffix.eq_ignore_ascii_case("cr") => (amount.trim_end(), Some(FileSide::Payables)),
-        _ => (text, None),
-    }
 }
 
 /// Returns the folded words of `text` that have no digit. `A/P` is one word.

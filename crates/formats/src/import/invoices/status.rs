@@ -1,12 +1,13 @@
 //! Finds what, besides its amounts, says that a row is not plainly owed. Only whole cells count, never free text.
 
+use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::Exclusion;
 
 use super::amounts::AmountReader;
 use crate::import::cells::CellReader;
-use crate::import::columns::parse_numeric_flag;
+use crate::import::columns::read_flag;
 use crate::import::field::{Field, Layout};
-use crate::import::item::ItemExclusion;
+use crate::import::item::{Closure, ImportItem, ItemExclusion, ItemKind, ItemStatus};
 use crate::import::vocabulary::{RowStatus, RowType, VOCABULARY, remove_markup};
 use crate::table::{Column, Row, is_blank, to_nfc};
 
@@ -89,19 +90,23 @@ pub(super) fn find_method_exclusion(method: &str) -> Option<Box<ItemExclusion>> 
     })
 }
 
-pub(super) fn read_flag(text: &str, if_set: RowStatus, if_unset: RowStatus) -> RowStatus {
-    match parse_numeric_flag(text) {
-        Some(true) => if_set,
-        Some(false) => if_unset,
-        None if VOCABULARY.words.yes.contains(text) => if_set,
-        None if VOCABULARY.words.no.contains(text) => if_unset,
-        None => VOCABULARY.get_status(text),
-    }
-}
-
 fn describe_unknown_value(Column { name, .. }: Column, text: &str) -> String {
     format!(
         "{text:?} in column {name:?} is not understood, and could change the debt; \
          if it does not, set the option columns to \"ignore={name}\""
     )
+}
+
+pub(super) fn refuse_negative_credit_note(item: &mut ImportItem) {
+    if item.kind == ItemKind::CreditNote && item.amount < Amount::ZERO {
+        let reason = "it is a credit note with a negative amount, which may lower or raise the debt; issue it by hand";
+        (item.amount, item.total, item.status) = (-item.amount, None, ItemStatus::Unclear(reason.into()));
+    }
+}
+
+/// Returns the status of a document whose `marker` says that a cash register has recorded its sale.
+pub(super) fn describe_receipt(marker: &str) -> ItemStatus {
+    let reason =
+        format!("its {marker} repeats a cash register's receipt; if it is owed, set the option columns to kind=");
+    ItemStatus::Closed(Closure::Void, reason)
 }

@@ -2,6 +2,9 @@
 
 use crate::import::field::Layout;
 
+/// A party has no more names and identifiers that matter. It bounds the comparison of two parties.
+pub(super) const MAX_PARTY_NAME_COUNT: usize = 32;
+
 /// Paths of local names. Of several, the first that has text wins.
 pub(super) struct Syntax {
     pub layout: Layout,
