@@ -41,7 +41,7 @@ fn only_a_ledger_version_mismatch_stops_invoices() {
         (Versions { discovery: 9..=9, ..Versions::SUPPORTED }, SAVED, DEBT),
         (Versions { lift: 9..=9, ..Versions::SUPPORTED }, SAVED, DEBT),
         (Versions { ledger: 2..=3, ..Versions::SUPPORTED }, QUEUED, DEBT),
-        (Versions { ledger: 9..=9, ..Versions::SUPPORTED }, QUEUED, DEBT),
+        (Versions { ledger: 99..=99, ..Versions::SUPPORTED }, QUEUED, DEBT),
     ] {
         let mut simulation = run_loop(move |message| {
             if let Message::Hello(sent_versions) = message {
@@ -60,7 +60,7 @@ fn only_a_ledger_version_mismatch_stops_invoices() {
 
 #[test]
 fn both_ends_store_the_highest_common_ledger_version() {
-    for (ledger, expected_version) in [(2..=6, 6), (2..=7, 7), (2..=9, 8)] {
+    for (ledger, expected_version) in [(2..=6, 6), (2..=7, 7), (2..=8, 8), (2..=99, 9)] {
         let mut simulation = run_loop(move |message| {
             if let Message::Hello(versions) = message {
                 versions.ledger.clone_from(&ledger);
