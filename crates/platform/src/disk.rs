@@ -1,10 +1,12 @@
 //! Durable names, locks and free space.
 
+use std::cell::Cell;
 use std::fs::{self, File, TryLockError};
 use std::io;
 #[cfg(unix)]
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 #[cfg(windows)]
 use crate::windows;
@@ -22,6 +24,21 @@ pub struct FileId {
 pub fn open_for_sync(path: &Path) -> io::Result<File> {
     // Windows syncs only a handle with write access.
     File::options().read(true).write(cfg!(windows)).open(path)
+}
+
+thread_local! {
+    static LAST_SYNC_DURATION: Cell<Option<Duration>> = const { Cell::new(None) };
+}
+
+/// Makes the content of `file` durable, and records the time for [`take_sync_duration`].
+pub fn sync_data(file: &File) -> io::Result<()> {
+    let start = Instant::now();
+    file.sync_data().inspect(|()| LAST_SYNC_DURATION.set(Some(start.elapsed())))
+}
+
+/// Returns how long the last [`sync_data`] of this thread took, if it has had one since the previous call.
+pub fn take_sync_duration() -> Option<Duration> {
+    LAST_SYNC_DURATION.take()
 }
 
 /// Makes the names in the directory at `path` durable.

@@ -41,7 +41,7 @@ use sinbrook_protocol::node::{DisconnectReason, NodeOptions, Output};
 use sinbrook_protocol::recovery::RecoveryOptions;
 use sinbrook_protocol::{Identity, LinkId, Node};
 use sinbrook_store::database::{Store, StoreError};
-use storage::Storage;
+use storage::{Storage, SyncDuration};
 pub use timing::Timing;
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -212,8 +212,8 @@ impl Engine {
             };
             self.handle_outputs();
             if let Some(batch) = inline_batch {
-                self.storage.commit_inline(batch)?;
-                self.handle_commit_done();
+                let sync_duration = self.storage.commit_inline(batch)?;
+                self.handle_commit_done(sync_duration);
             }
         }
         self.storage.close();
@@ -236,8 +236,8 @@ impl Engine {
         self.node.set_wall_clock_offset(self.clock.read_time(), self.clock.read_wall_clock_offset());
         self.close_expired_links(self.clock.read_time());
         events.iter().filter(|event| event.token() != WAKER_TOKEN).for_each(|event| self.links.handle_event(event));
-        if self.storage.poll_commit()? {
-            self.handle_commit_done();
+        if let Some(sync_duration) = self.storage.poll_commit()? {
+            self.handle_commit_done(sync_duration);
         }
         while let Ok(command) = self.commands.try_recv() {
             command(self);
@@ -258,8 +258,8 @@ impl Engine {
         Ok(())
     }
 
-    fn handle_commit_done(&mut self) {
-        self.node.handle_write_done(self.clock.read_time());
+    fn handle_commit_done(&mut self, sync_duration: SyncDuration) {
+        self.node.handle_write_done(self.clock.read_time(), sync_duration);
         self.has_late_input = true;
         self.requests.record_commit(self.commit_signals.finish_commit());
     }

@@ -6,9 +6,11 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::time::Duration;
 use std::{io, thread};
 
 use mio::Waker;
+use sinbrook_platform::disk::take_sync_duration;
 use sinbrook_protocol::storage::WriteBatch;
 use sinbrook_store::database::{Store, StoreError};
 
@@ -19,10 +21,13 @@ const MAX_INLINE_LINKS: usize = 100;
 /// A larger batch takes the CPU for several milliseconds.
 const MAX_INLINE_WRITES: usize = 200;
 
+/// The part of a commit that has waited for the disk, if the store has timed it.
+pub type SyncDuration = Option<Duration>;
+
 /// The channels of the storage thread. The store travels to it with each batch, and returns with the result.
 struct Worker {
     jobs: SyncSender<(Store, WriteBatch)>,
-    results: Receiver<Result<Store, StoreError>>,
+    results: Receiver<Result<(Store, SyncDuration), StoreError>>,
 }
 
 impl Worker {
@@ -32,7 +37,7 @@ impl Worker {
         thread::Builder::new().name("storage".into()).spawn(move || {
             let _boost = ThreadPriority::get_current().start_boost();
             for (mut store, batch) in job_receiver {
-                let result = store.commit(batch).map(|()| store);
+                let result = store.commit(batch).map(|()| (store, take_sync_duration()));
                 if result_sender.send(result).is_err() || waker.wake().is_err() {
                     break;
                 }
@@ -72,15 +77,17 @@ impl Storage {
     }
 
     /// Returns when `batch` is durable.
-    pub fn commit_inline(&mut self, batch: WriteBatch) -> Result<(), EngineError> {
-        self.store.as_mut().expect("the core has one batch in flight").commit(batch).map_err(EngineError::Commit)
+    pub fn commit_inline(&mut self, batch: WriteBatch) -> Result<SyncDuration, EngineError> {
+        let store = self.store.as_mut().expect("the core has one batch in flight");
+        store.commit(batch).map(|()| take_sync_duration()).map_err(EngineError::Commit)
     }
 
-    /// Returns true once when the storage thread's commit has become durable.
-    pub fn poll_commit(&mut self) -> Result<bool, EngineError> {
-        let Some(Ok(result)) = self.worker.as_ref().map(|worker| worker.results.try_recv()) else { return Ok(false) };
-        self.store = Some(result.map_err(EngineError::Commit)?);
-        Ok(true)
+    /// Returns a value once when the storage thread's commit has become durable.
+    pub fn poll_commit(&mut self) -> Result<Option<SyncDuration>, EngineError> {
+        let Some(Ok(result)) = self.worker.as_ref().map(|worker| worker.results.try_recv()) else { return Ok(None) };
+        let (store, sync_duration) = result.map_err(EngineError::Commit)?;
+        self.store = Some(store);
+        Ok(Some(sync_duration))
     }
 
     /// Waits for the commit in flight, and closes the store.

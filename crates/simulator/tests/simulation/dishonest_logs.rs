@@ -615,7 +615,7 @@ fn accepts_invented_key(victim: Identity, peer: &Identity) -> bool {
     node.handle_connected(now, link, node.get_instance());
     node.advance(now);
     while node.poll_write().is_some() {
-        node.handle_write_done(now);
+        node.handle_write_done(now, None);
     }
     let TrustlineView { id, side, .. } = node.get_trustline(link);
     let operation = Operation::ReplaceKey { side, signing_key: invented.get_public_key() };

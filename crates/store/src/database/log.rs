@@ -11,7 +11,7 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
-use sinbrook_platform::disk::{open_for_sync, write_all_at};
+use sinbrook_platform::disk::{open_for_sync, sync_data, write_all_at};
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::Operation;
 use sinbrook_protocol::lift::LiftRecord;
@@ -56,7 +56,7 @@ impl Log {
         let checksum = compute_checksum(self.salt, self.length, &content);
         let record = [&(content.len() as u32).to_le_bytes(), &checksum[..], &content].concat();
         write_all_at(&self.file, &record, self.length as u64)?;
-        self.file.sync_data()?;
+        sync_data(&self.file)?;
         self.length += record.len();
         Ok(true)
     }

@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::Path;
 
-use sinbrook_platform::disk::{open_for_sync, write_all_at};
+use sinbrook_platform::disk::{open_for_sync, sync_data, write_all_at};
 use sinbrook_platform::files::build_private_options;
 
 use super::paths::get_wal_path;
@@ -51,7 +51,7 @@ impl Wal {
 
     /// Makes every finished commit durable.
     pub(super) fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        sync_data(&self.0)
     }
 }
 

@@ -208,7 +208,7 @@ impl Host {
             Input::Submit(index) => self.submit(index),
             Input::WriteDone(number) if number == self.write_count && self.write_in_flight.is_some() => {
                 self.complete_write();
-                self.get_node().into_iter().for_each(|(node, now)| node.handle_write_done(now));
+                self.get_node().into_iter().for_each(|(node, now)| node.handle_write_done(now, None));
             }
             Input::SetClearing(is_enabled) => {
                 self.is_clearing_enabled = is_enabled;
