@@ -10,7 +10,7 @@ use sinbrook_platform::descriptors::is_limit_error;
 use sinbrook_protocol::ledger::SignedHead;
 use sinbrook_protocol::node::{InstanceId, KeyStatus};
 use sinbrook_protocol::{Digest, PublicKey, wire};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
@@ -28,7 +28,8 @@ const MAX_HANDSHAKE_MESSAGE_BYTES: usize = 4096;
 pub(super) const KEY_REFUSAL: &str =
     "it has blocked the key of this node, or must approve it with `sinbrook approve-key`";
 
-pub(super) type Stream = TlsStream<TcpStream>;
+/// A connection during its handshake.
+pub type Stream = TlsStream<TcpStream>;
 
 /// Why the dialing node may connect.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -126,18 +127,24 @@ fn into_parts((socket, tls): (TcpStream, impl Into<rustls::Connection>)) -> (Tcp
     (socket, tls.into())
 }
 
-pub(super) async fn write_message(stream: &mut Stream, message: &impl Serialize) -> io::Result<()> {
+/// Sends the length and the encoding of `message`.
+pub async fn write_message(stream: &mut (impl AsyncWrite + Unpin), message: &impl Serialize) -> io::Result<()> {
     let mut buffer = Vec::new();
     encode_message(message, &mut buffer);
     stream.write_all(&buffer).await?;
     stream.flush().await
 }
 
-pub(super) async fn read_message<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
+/// Reads one message of a handshake.
+pub async fn read_message<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
     read_bounded_message(stream, MAX_HANDSHAKE_MESSAGE_BYTES).await
 }
 
-pub(super) async fn read_bounded_message<T: DeserializeOwned>(stream: &mut Stream, max_bytes: usize) -> io::Result<T> {
+/// Reads one message of at most `max_bytes`.
+pub async fn read_bounded_message<T: DeserializeOwned>(
+    stream: &mut (impl AsyncRead + Unpin),
+    max_bytes: usize,
+) -> io::Result<T> {
     let mut prefix = [0; LENGTH_BYTES];
     stream.read_exact(&mut prefix).await?;
     let mut body = vec![0; decode_length(prefix, max_bytes)?];

@@ -21,7 +21,7 @@ mod introduction;
 mod invitations;
 mod keys;
 mod locator;
-mod messages;
+pub mod messages;
 mod quota;
 mod race;
 mod relay;
@@ -30,7 +30,7 @@ mod slow_hosts;
 mod socket;
 #[cfg(test)]
 mod tests;
-mod tls;
+pub mod tls;
 
 pub use dialer::run_dialer;
 pub use endpoint::Endpoint;

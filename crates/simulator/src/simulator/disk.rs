@@ -82,7 +82,8 @@ impl Disk {
         }
     }
 
-    pub(super) fn apply_write(&mut self, write: Write) {
+    /// Makes `write` durable.
+    pub fn apply_write(&mut self, write: Write) {
         match write {
             Write::Trustline(link, record) => self.get_log_mut(link).record = Some(record),
             Write::Entry(link, stored) => self.append_entry(link, &stored),
@@ -136,9 +137,10 @@ impl Disk {
 
 /// A [`Disk`] that its host writes and its node reads.
 #[derive(Clone, Debug, Default)]
-pub(super) struct SharedDisk(Arc<Mutex<Disk>>);
+pub struct SharedDisk(Arc<Mutex<Disk>>);
 
 impl SharedDisk {
+    /// Returns the disk, for exclusive access.
     pub fn lock(&self) -> MutexGuard<'_, Disk> {
         self.0.lock().expect("a panic ends the simulation")
     }

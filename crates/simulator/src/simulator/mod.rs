@@ -17,7 +17,7 @@ use std::collections::HashMap;
 use std::ops::Deref;
 use std::time::Duration;
 
-pub use disk::Disk;
+pub use disk::{Disk, SharedDisk};
 use event::Input;
 pub use fault::{CrashKind, Fault, FaultKind, Lie};
 use host::Host;
