@@ -1,7 +1,7 @@
 # A rollback of the whole directory undoes decisions, and lost disks lose documents
 
-**Status:** Fixed by the [recovery record](../recovery-record.md). What no holder has received is a [documented outcome](../split-attribution.md#second-reading-of-the-proofs). **Open:** an old copy waits only a second for holders that have the decision
-([review](../code-review.md#sixth-review)); `rollback_does_not_undo_a_withdrawal_that_late_holders_have` is expected to fail. The rest describes 0.4.0.
+**Status:** Fixed by the [recovery record](../recovery-record.md). What no holder has received is a [documented outcome](../split-attribution.md#second-reading-of-the-proofs). An old copy waited only a second for holders that had a withdrawal; [quorums](../ended-documents.md) fix that
+(`rollback_does_not_undo_a_withdrawal_that_late_holders_have`). The rest describes 0.4.0.
 
 **Found by:** The documents (by models).
 

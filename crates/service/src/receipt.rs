@@ -23,6 +23,7 @@ pub(crate) fn find_queue_reason(reason: WaitReason, trustline: &TrustlineView<'_
         WaitReason::Reservation => QueueReason::Reservation,
         WaitReason::Opening => QueueReason::PeerNotOpen,
         WaitReason::Answer => QueueReason::NoAnswer,
+        WaitReason::Holders => QueueReason::Holders,
         WaitReason::Upgrade => QueueReason::PeerUpgrade,
     }
 }
@@ -73,6 +74,7 @@ impl SubmittedDocument {
             QueueReason::Reservation => "a set-off that has reserved the same debt ends",
             QueueReason::PeerNotOpen => "the other firm opens its side",
             QueueReason::NoAnswer => "the other firm's node answers",
+            QueueReason::Holders => "the holders of the recovery record answer",
             QueueReason::PeerUpgrade => "the other firm upgrades its node",
             QueueReason::Restored => "you confirm the restore",
             QueueReason::KeyRefused => "the other firm unblocks or approves this firm's key",

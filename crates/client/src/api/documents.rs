@@ -79,6 +79,8 @@ pub enum QueueReason {
     KeyRefused,
     /// An upgrade of the peer, whose release cannot read this kind of document.
     PeerUpgrade,
+    /// The holders of the recovery record. Until half of them answer, a restart looks like the return of an old disk.
+    Holders,
 }
 
 /// The result of an accepted document.

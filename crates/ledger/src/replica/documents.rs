@@ -175,7 +175,8 @@ impl Replica {
         clocks: Clocks,
         effects: &mut dyn Effects,
     ) {
-        let Some(document) = self.outbox.get(position).map(PendingDocument::get_document) else { return };
+        let pending = self.outbox.get(position).filter(|_| self.outbox.find_rejection(position).is_none());
+        let Some(document) = pending.map(PendingDocument::get_document) else { return };
         let has_peer_opened = self.record.state.parties[self.side.get_opposite()].has_opened();
         let rejection = match rejection {
             Rejection::Blocked => return self.block_document(position, effects),
@@ -301,22 +302,42 @@ impl Replica {
         clocks: Clocks,
         effects: &mut dyn Effects,
     ) {
+        let Some(pending) = self.outbox.get(position) else { return };
         self.report_delayed_hold(position, effects);
-        let Some(pending) = self.outbox.remove(position) else { return };
-        let link = self.connection.link;
         // A document whose day the source has already needs no attention, but only the own log proves that.
         let is_skipped = |rejection: &Rejection| {
             *rejection == Rejection::Covered
                 && self.try_document(self.get_latest_state(), pending.get_document(), &mut self.get_history(effects))
                     == Err(Rejection::Covered)
         };
-        let refusal = result.as_ref().err().filter(|rejection| pending.is_stored && !is_skipped(rejection));
-        if pending.is_stored {
-            effects.delete_queued_document(link, position);
-            if let Some(rejection) = refusal {
-                let (document, rejection) = (pending.record.submission.document, rejection.clone());
-                effects.write_refusal(Refusal { link, document, rejection, refused_at: clocks.wall_time });
+        match result {
+            Err(_) if self.outbox.find_rejection(position).is_some() => {}
+            Err(rejection) if pending.is_stored && !is_skipped(&rejection) => {
+                effects.emit(LedgerEffect::Refused(self.connection.link, position, rejection.clone()));
+                self.outbox.mark_refused(position, rejection);
+                if !effects.has_holders() {
+                    self.list_refusal(position, clocks, effects);
+                }
             }
+            result => self.remove_document(position, result, effects),
+        }
+    }
+
+    /// Completes [`LedgerEffect::Refused`]: moves the document at `position` from the outbox to the owner's refusals.
+    pub fn list_refusal(&mut self, position: u64, clocks: Clocks, effects: &mut dyn Effects) {
+        let Some((pending, rejection)) = self.outbox.get(position).zip(self.outbox.find_rejection(position).cloned())
+        else {
+            return;
+        };
+        let (link, document) = (self.connection.link, pending.get_document().clone());
+        effects.write_refusal(Refusal { link, document, rejection: rejection.clone(), refused_at: clocks.wall_time });
+        self.remove_document(position, Err(rejection), effects);
+    }
+
+    fn remove_document(&mut self, position: u64, result: Result<DocumentState, Rejection>, effects: &mut dyn Effects) {
+        let Some(pending) = self.outbox.remove(position) else { return };
+        if pending.is_stored {
+            effects.delete_queued_document(self.connection.link, position);
         }
         for (index, request) in pending.requests.into_iter().enumerate() {
             let result = result.clone().map(|state| if index == 0 { state } else { DocumentState::AlreadySaved });

@@ -86,13 +86,22 @@ impl Replica {
         self.outbox.insert(record, Some(position));
     }
 
-    /// Repeats an earlier run's withdrawal or refusal at outbox `position`. No later document gets that position, even
-    /// if the clock is behind it.
-    pub fn end_document(&mut self, position: u64, is_withdrawn: bool, effects: &mut dyn Effects) {
+    /// Repeats an earlier run's withdrawal, or its refusal for `rejection`, at outbox `position`. No later document gets
+    /// that position, even if the clock is behind it.
+    pub fn end_document(
+        &mut self,
+        position: u64,
+        is_withdrawn: bool,
+        rejection: Option<Rejection>,
+        effects: &mut dyn Effects,
+    ) {
         self.outbox.advance_position(crate::Time(position as i64).shift(1));
         if !is_withdrawn {
             self.update_record(position, effects, |record| record.is_outdated = true);
-        } else if !self.can_import() {
+            if let Some(pending) = self.outbox.get_mut(position) {
+                pending.earlier_rejection = rejection.map(Box::new);
+            }
+        } else if !self.can_import() && (self.is_synced() || !self.outbox.is_unsent(position)) {
             let _already_sent = self.withdraw_document(position, true, effects);
         } else if self.outbox.get(position).is_some_and(|pending| pending.requests.is_empty()) {
             self.outbox.remove(position);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::precedence::Restriction;
-use crate::{Document, DocumentKind, OutboxRecord, RequestId, Time};
+use crate::{Document, DocumentKind, OutboxRecord, Rejection, RequestId, Time};
 
 #[derive(Debug)]
 pub(super) struct PendingDocument {
@@ -20,6 +20,10 @@ pub(super) struct PendingDocument {
     pub was_blocked: bool,
     /// It comes from a backup, and is not sent until the owner confirms the restore.
     pub is_paused: bool,
+    /// It comes from the disk, and is not sent until the holders show that no lost run has withdrawn or refused it.
+    pub awaits_holders: bool,
+    /// The cause for which an earlier run has refused it.
+    pub earlier_rejection: Option<Box<Rejection>>,
     /// [`Outbox::unblock_count`] when it was last proposed.
     unblock_count: u64,
 }
@@ -48,6 +52,8 @@ pub(super) struct Outbox {
     /// The unsent documents that [`Outbox::find_unsent`] has found paused. One that was sent before its pause is not among them.
     skipped: BTreeSet<u64>,
     blocked: Vec<u64>,
+    /// The refused documents whose refusal is not listed yet. They are never sent again, and restrict nothing.
+    refused: BTreeMap<u64, Rejection>,
     next_position: u64,
     has_submissions: bool,
     /// The documents below this position come from the disk.
@@ -172,6 +178,8 @@ impl Outbox {
                 is_blocked: false,
                 was_blocked: false,
                 is_paused: false,
+                awaits_holders: false,
+                earlier_rejection: None,
                 unblock_count: 0,
             },
         );
@@ -192,19 +200,43 @@ impl Outbox {
         let Some(pending) = self.documents.get_mut(&position) else { return };
         pending.requests.push(request);
         pending.may_be_logged |= may_be_logged;
+        pending.awaits_holders = false;
         if std::mem::take(&mut pending.is_paused) && self.skipped.remove(&position) {
             self.unsent.insert(position);
         }
     }
 
-    pub fn remove(&mut self, position: u64) -> Option<PendingDocument> {
-        let pending = self.documents.remove(&position)?;
-        self.identities.remove(&build_identity(pending.get_document(), position));
+    /// Keeps the document at `position` only for its owner's view, until its `rejection` is listed.
+    pub fn mark_refused(&mut self, position: u64, rejection: Rejection) {
+        let Some(pending) = self.documents.get_mut(&position) else { return };
+        pending.may_be_logged = false;
+        self.remove_from_queues(position);
+        self.refused.insert(position, rejection);
+    }
+
+    /// Returns the rejection that [`Outbox::mark_refused`] has recorded for `position`.
+    pub fn find_rejection(&self, position: u64) -> Option<&Rejection> {
+        self.refused.get(&position)
+    }
+
+    /// Returns the number of documents that are not refused.
+    pub fn count_undecided(&self) -> usize {
+        self.documents.len() - self.refused.len()
+    }
+
+    fn remove_from_queues(&mut self, position: u64) {
         for restriction in Restriction::ALL {
             self.restrictions.remove(&(restriction, position));
         }
         self.unsent.remove(&position);
         self.skipped.remove(&position);
+    }
+
+    pub fn remove(&mut self, position: u64) -> Option<PendingDocument> {
+        let pending = self.documents.remove(&position)?;
+        self.identities.remove(&build_identity(pending.get_document(), position));
+        self.remove_from_queues(position);
+        self.refused.remove(&position);
         if pending.was_blocked {
             // The documents that name it have waited for it.
             self.unblock_documents();
@@ -226,15 +258,28 @@ impl Outbox {
         self.unsent.append(&mut self.skipped);
     }
 
+    /// Sets [`PendingDocument::awaits_holders`] of each document.
+    pub fn set_awaits_holders(&mut self, awaits_holders: bool) {
+        self.documents.values_mut().for_each(|pending| pending.awaits_holders = awaits_holders);
+    }
+
+    /// Returns whether the document at `position` is refused, or is unsent behind one that awaits the holders.
+    pub fn awaits_holders(&self, position: u64) -> bool {
+        let first = self.unsent.first().and_then(|first| self.documents.get(first));
+        self.refused.contains_key(&position)
+            || (self.unsent.contains(&position) && first.is_some_and(|pending| pending.awaits_holders))
+    }
+
     pub fn has_unsent(&self) -> bool {
         !self.unsent.is_empty()
     }
 
-    /// Returns the position of the first unsent document that is not paused.
+    /// Returns the position of the first unsent document that is neither paused nor refused, unless it awaits the holders.
     pub fn find_unsent(&mut self) -> Option<u64> {
         while let Some(&position) = self.unsent.first() {
-            if self.documents.get(&position).is_some_and(|pending| !pending.is_paused) {
-                return Some(position);
+            let pending = self.documents.get(&position).filter(|_| !self.refused.contains_key(&position));
+            if let Some(pending) = pending.filter(|pending| !pending.is_paused) {
+                return (!pending.awaits_holders).then_some(position);
             }
             self.skipped.extend(self.unsent.pop_first());
         }

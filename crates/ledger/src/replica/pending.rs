@@ -33,6 +33,8 @@ pub enum WaitReason {
     Confirmation,
     /// An upgrade of the peer, whose release cannot read this kind of document.
     Upgrade,
+    /// The holders of the recovery record, which have yet to answer or to store its refusal.
+    Holders,
 }
 
 /// Why a document is not withdrawn.
@@ -104,6 +106,8 @@ impl Replica {
             WaitReason::Upgrade
         } else if self.phase == Phase::Disconnected {
             WaitReason::Connection
+        } else if self.outbox.awaits_holders(position) {
+            WaitReason::Holders
         } else if !pending.is_blocked {
             WaitReason::Answer
         } else if self.record.state.parties[self.side.get_opposite()].has_opened() {

@@ -56,6 +56,11 @@ impl Replica {
         effects.emit(LedgerEffect::HoldsChanged(self.connection.link));
     }
 
+    /// Stops or resumes the sending of the documents that are queued now, and so of those behind them.
+    pub fn set_awaits_holders(&mut self, awaits_holders: bool) {
+        self.outbox.set_awaits_holders(awaits_holders);
+    }
+
     /// Returns the outbox position that follows the documents of earlier runs.
     pub fn get_restored_end(&self) -> u64 {
         self.outbox.get_restored_end()
@@ -98,15 +103,18 @@ impl Replica {
         }
     }
 
-    /// Resolves the outdated and the paused documents that the synced log has, and refuses the other outdated ones.
+    /// Resolves the outdated and the waiting documents that the synced log has, and refuses the other outdated ones.
     pub(super) fn check_restored_documents(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
         for position in Vec::from_iter(self.outbox.get_positions()) {
             let pending = self.outbox.get_mut(position);
-            let Some(pending) = pending.filter(|pending| pending.is_paused || pending.record.is_outdated) else {
+            let Some(pending) =
+                pending.filter(|pending| pending.is_paused || pending.awaits_holders || pending.record.is_outdated)
+            else {
                 continue;
             };
             pending.may_be_logged = false;
-            let refusal = pending.record.is_outdated.then(|| Err(Rejection::Invalid(CAUSE.into())));
+            let cause = pending.earlier_rejection.as_deref().cloned().unwrap_or(Rejection::Invalid(CAUSE.into()));
+            let refusal = pending.record.is_outdated.then_some(Err(cause));
             if let Some(result) = self.find_pending_result(position, effects).or(refusal) {
                 self.resolve_document(position, result, clocks, effects);
             }

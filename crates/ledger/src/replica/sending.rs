@@ -52,10 +52,10 @@ impl Replica {
 
     /// Appends or proposes unsent documents, as far as the window allows and none waits for an answer.
     pub fn send_documents(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
-        let pending_count = self.outbox.get_documents().len();
+        let pending_count = self.outbox.count_undecided();
         while self.can_send_documents() {
             // Refused documents fill no window, so the disk paces them, and the other trustlines get their turns.
-            if self.outbox.get_documents().len() + MAX_REFUSALS_PER_TURN <= pending_count {
+            if self.outbox.count_undecided() + MAX_REFUSALS_PER_TURN <= pending_count {
                 return effects.emit_when_durable(LedgerEffect::ResumeSending(self.connection));
             }
             let Some(position) = self.outbox.find_unsent().filter(|&position| !self.waits_for_peer_terms(position))

@@ -1,13 +1,11 @@
 //! What the node's owner can ask about documents, and can take back.
 
 use sinbrook_ledger::{
-    Amount, Document, DocumentKey, DocumentKind, DocumentRecord, Effects, HoldReason, LinkId, PendingView, Side, Time,
-    WithdrawError,
+    Amount, Document, DocumentKey, DocumentKind, DocumentRecord, Effects, HoldReason, LinkId, PendingView, Side,
 };
 
 use super::Node;
-use crate::recovery::{ENDED_SECTION, WITHDRAWN};
-use crate::storage::{Record, Write, format_setting_key};
+use crate::storage::Write;
 
 impl Node {
     /// Returns a document of the log of `link`, which the peer may not have confirmed yet.
@@ -63,17 +61,6 @@ impl Node {
     /// Returns what this node's hold with `number` still covers.
     pub fn get_hold_amount(&self, link: LinkId, number: &str) -> Amount {
         self.links[link.get_index()].replica.get_hold_amount(number, &self.effects)
-    }
-
-    /// See [`Replica::withdraw_document`](sinbrook_ledger::Replica::withdraw_document).
-    pub fn withdraw_document(&mut self, link: LinkId, position: u64, is_forced: bool) -> Result<(), WithdrawError> {
-        self.activate_link(link);
-        let replica = &mut self.links[link.get_index()].replica;
-        replica.withdraw_document(position, is_forced, &mut self.effects)?;
-        // An old disk or an old copy of the recovery record still has the document.
-        let key = format_setting_key(ENDED_SECTION, &format!("{}/{position}", replica.id));
-        self.write_record(Record { key, stamp: Time(position as i64), value: Some(WITHDRAWN.into()) });
-        Ok(())
     }
 
     /// Deletes the refusal to which the store gave `id`.

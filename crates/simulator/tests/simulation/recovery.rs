@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use sinbrook_protocol::ledger::{Document, DocumentBody, KeyPolicy, Operation, Setting};
+use sinbrook_protocol::ledger::{Document, DocumentBody, KeyPolicy, Operation, Rejection, Setting, WaitReason};
 use sinbrook_protocol::recovery::{LOG_UPLOAD_DELAY, RecoveryMessage};
 use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_protocol::{Amount, Node};
@@ -168,21 +168,53 @@ fn restored_node_saves_nothing_until_half_of_its_holders_have_answered_or_its_ow
     }
 }
 
-/// All three holders have the withdrawal, and return 10 s after the owner.
-#[test]
-#[should_panic(expected = "bug 805")]
-fn rollback_does_not_undo_a_withdrawal_that_late_holders_have() {
+/// Returns a network whose owner has queued an invoice, while [`CUSTOMER`] is away for a minute.
+fn queue_invoice_to_absent_customer() -> Simulation {
     let mut simulation = build_network(0);
     simulation.start_fault(FaultKind::Crash(CUSTOMER, CrashKind::Kill), MINUTE);
     simulation.run_for(10 * SECOND);
-    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("withdrawn", CENT)), QUEUED);
-    let backup = simulation.take_backup(OWNER);
-    withdraw_document(&mut simulation, CUSTOMER, "withdrawn");
-    simulation.run_for(3 * SECOND);
-    simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::OldDisk(backup)), MINUTE);
-    HOLDERS.iter().for_each(|&firm| simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), 70 * SECOND));
-    simulation.run_for(HOUR);
-    assert!(list_invoices(&simulation, CUSTOMER, OWNER).is_empty(), "bug 805: the withdrawn invoice is saved");
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("queued", CENT)), QUEUED);
+    simulation
+}
+
+fn stop_firms(simulation: &mut Simulation, firms: &[u32], duration: Duration) {
+    firms.iter().for_each(|&firm| simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), duration));
+}
+
+/// With one early holder, that one has missed the withdrawal.
+#[test]
+fn rollback_does_not_undo_a_withdrawal_that_late_holders_have() {
+    for (early_count, absence) in [(0, 70 * SECOND), (0, 2 * DAY), (1, 2 * DAY)] {
+        let mut simulation = queue_invoice_to_absent_customer();
+        let (backup, (early, late)) = (simulation.take_backup(OWNER), HOLDERS.split_at(early_count));
+        stop_firms(&mut simulation, early, 30 * SECOND);
+        withdraw_document(&mut simulation, CUSTOMER, "queued");
+        simulation.run_for(3 * SECOND);
+        simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::OldDisk(backup)), MINUTE);
+        stop_firms(&mut simulation, late, absence);
+        simulation.run_for(absence + HOUR);
+        assert!(list_invoices(&simulation, CUSTOMER, OWNER).is_empty());
+        assert_eq!(simulation.get_view(OWNER, CUSTOMER).pending_count, 0);
+    }
+}
+
+#[test]
+fn document_of_an_earlier_run_waits_for_half_of_the_holders_or_its_repeat() {
+    for (absent_count, is_repeated) in [(1, false), (2, false), (3, true)] {
+        let mut simulation = queue_invoice_to_absent_customer();
+        stop_firms(&mut simulation, &[OWNER], SECOND);
+        stop_firms(&mut simulation, &HOLDERS[..absent_count], HOUR);
+        simulation.run_for(2 * MINUTE);
+        let waiting = get_owner(&simulation).list_outbox(simulation.get_link(OWNER, CUSTOMER).unwrap()).next();
+        assert_eq!(waiting.map(|view| view.reason), (absent_count > 1).then_some(WaitReason::Holders));
+        assert_eq!(simulation.post_document(OWNER, THIEF, build_invoice("other trustline", CENT)), SAVED);
+        assert_eq!(simulation.post_document(CUSTOMER, OWNER, build_invoice("opposite", CENT)), SAVED);
+        if is_repeated {
+            assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("queued", CENT)), SAVED);
+        }
+        simulation.run_for(HOUR);
+        assert!(list_invoices(&simulation, CUSTOMER, OWNER).contains(&"queued".into()));
+    }
 }
 
 #[test]
@@ -344,35 +376,33 @@ fn old_record_with_replaced_entries_does_not_prevail_over_a_current_one() {
     assert_eq!(list_invoices(&simulation, OWNER, CUSTOMER), ["new"], "bug 6201");
 }
 
-/// The owner lists a queued invoice as refused, and loses its disk after `delay`. Meanwhile the customer queues a higher
-/// limit. Returns whether the invoice is saved.
-fn is_refused_invoice_saved_after_loss(delay: Duration) -> bool {
-    let mut simulation = build_network(0);
+/// The owner lists a queued invoice as refused, and at once loses its disk. Meanwhile the customer queues a higher limit.
+#[test]
+fn listed_refusal_outlasts_the_disk_and_keeps_its_cause() {
     let build_limit = |limit: Amount| Document {
         number: limit.to_string(),
         body: DocumentBody::Amend(vec![Setting::AcceptedLimit(limit)]),
     };
-    assert_eq!(simulation.post_document(CUSTOMER, OWNER, build_limit(CENT)), SAVED);
-    simulation.start_fault(FaultKind::Crash(CUSTOMER, CrashKind::Kill), SECOND / 2);
-    simulation.run_for(SECOND / 10);
-    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("refused", LIMIT)), QUEUED);
-    assert!(simulation.run_until_condition(MINUTE, |simulation| !simulation.get_disk(OWNER).get_refusals().is_empty()));
-    simulation.run_for(delay);
-    simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::EmptyDisk), 10 * SECOND);
-    assert_eq!(simulation.post_document(CUSTOMER, OWNER, build_limit(LIMIT)), QUEUED);
-    simulation.run_for(MINUTE);
-    !list_invoices(&simulation, CUSTOMER, OWNER).is_empty()
-}
-
-#[test]
-fn refusal_reaches_the_holders_without_the_delay_of_other_changes() {
-    assert!(!is_refused_invoice_saved_after_loss(SECOND / 50));
-}
-
-#[test]
-#[should_panic(expected = "bug 6204")]
-fn refusal_is_listed_only_once_the_connected_holders_have_it() {
-    assert!(!is_refused_invoice_saved_after_loss(Duration::ZERO), "bug 6204: the refused invoice is saved");
+    for (absent_count, restarts) in [(0, false), (1, false), (3, false), (3, true)] {
+        let mut simulation = build_network(0);
+        assert_eq!(simulation.post_document(CUSTOMER, OWNER, build_limit(CENT)), SAVED);
+        stop_firms(&mut simulation, &[CUSTOMER], 5 * SECOND);
+        simulation.run_for(SECOND / 10);
+        assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("refused", LIMIT)), QUEUED);
+        simulation.run_for(2 * SECOND);
+        stop_firms(&mut simulation, &HOLDERS[..absent_count], HOUR);
+        if restarts {
+            simulation.run_for(MINUTE);
+            stop_firms(&mut simulation, &[OWNER], SECOND);
+        }
+        let is_listed = |simulation: &Simulation| !simulation.get_disk(OWNER).get_refusals().is_empty();
+        assert!(simulation.run_until_condition(if absent_count > 1 { 2 * HOUR } else { MINUTE }, is_listed));
+        assert!(matches!(simulation.get_disk(OWNER).get_refusals()[0].rejection, Rejection::OverLimit { .. }));
+        simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::EmptyDisk), 10 * SECOND);
+        assert_eq!(simulation.post_document(CUSTOMER, OWNER, build_limit(LIMIT)), QUEUED);
+        simulation.run_for(2 * HOUR);
+        assert!(list_invoices(&simulation, CUSTOMER, OWNER).is_empty(), "{absent_count} absent holders");
+    }
 }
 
 /// While the clock is behind the outbox, two runs from one disk continue from the same position.

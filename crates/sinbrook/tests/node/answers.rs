@@ -307,7 +307,8 @@ fn old_ledger_does_not_send_a_refused_document_although_the_log_has_not_grown_be
     node.start();
     wait_for_agreement(&node, &peer, trustline);
     let message = list_field(&node, "/v1/refusals", "error")[0]["message"].take();
-    assert!(message.as_str().unwrap().contains("restored ledger"), "{message}");
+    // The recovery record returns the cause of the first refusal.
+    assert!(message.as_str().unwrap().contains("exceeds the limit"), "{message}");
 }
 
 /// Returns the refused numbers after an old ledger has got a saved payment again, and before that its row of `value_date`.

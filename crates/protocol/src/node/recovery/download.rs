@@ -9,9 +9,9 @@ use super::{RECOVERED_UNTIL_KEY, RESTORE_TIMEOUT, format_link_key};
 use crate::ledger::Violation;
 use crate::node::effects::Effect;
 use crate::node::{DisconnectReason, Node, Output};
-use crate::recovery::{ENDED_SECTION, Item, Locator, LogPart, RecoveryMessage, Segment, WITHDRAWN};
-use crate::storage::{OutboxRecord, Write, format_setting_key};
-use crate::{Digest, LinkId, PublicKey, Time, TrustlineId};
+use crate::recovery::{Item, Locator, LogPart, RecoveryMessage, Segment};
+use crate::storage::{OutboxRecord, Write};
+use crate::{Digest, LinkId, PublicKey, Time};
 
 type Outbox = BTreeMap<(LinkId, u64), OutboxRecord>;
 
@@ -296,26 +296,5 @@ impl Node {
         self.recovery.recovered_until = Some(stamp);
         self.write_value(RECOVERED_UNTIL_KEY.into(), &stamp);
         self.effects.require_sync();
-    }
-
-    /// Returns the trustline and the position of each ended document, and whether it was withdrawn.
-    fn list_ended_documents(&self) -> impl Iterator<Item = (TrustlineId, u64, bool)> + use<> {
-        self.list_values(&format_setting_key(ENDED_SECTION, "")).into_iter().filter_map(|(key, value)| {
-            let (id, position) = key.split_once('/')?;
-            Some((id.parse().ok()?, position.parse().ok()?, value == WITHDRAWN))
-        })
-    }
-
-    /// Returns the trustlines on which the owner has ever withdrawn a document.
-    pub fn list_withdrawing_trustlines(&self) -> BTreeSet<TrustlineId> {
-        self.list_ended_documents().filter_map(|(id, _, is_withdrawn)| is_withdrawn.then_some(id)).collect()
-    }
-
-    pub(super) fn repeat_ended_documents(&mut self) {
-        for (id, position, is_withdrawn) in self.list_ended_documents() {
-            if let Some(link) = self.find_link(id) {
-                self.links[link.get_index()].replica.end_document(position, is_withdrawn, &mut self.effects);
-            }
-        }
     }
 }

@@ -1,9 +1,11 @@
 //! A node's part in recovery: as the owner of a record, and as a holder for its partners.
 //!
 //! A node cannot tell by itself that its disk is old. So after each start it compares no log until its holders have
-//! said what they store, or a timeout has passed. Without that comparison it saves, sends and sets off nothing.
+//! said what they store, or a timeout has passed. Without that comparison it saves, sends and sets off nothing. The documents
+//! of earlier runs have no such timeout: see [`endings`].
 
 mod download;
+mod endings;
 mod holder;
 mod upload;
 
@@ -14,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use self::download::{Download, RecoveredOutbox};
+use self::endings::UnlistedRefusal;
 use self::holder::HeldRecords;
 use self::upload::{Changes, Upload};
 use super::effects::Effect;
@@ -112,6 +115,10 @@ pub(super) struct Recovery {
     /// The links that have lost entries, or may have, with the number of those that are known and the time of the report.
     lost_counts: BTreeMap<LinkId, (u64, Time)>,
     changes: Changes,
+    /// The documents of earlier runs wait for half of the holders.
+    is_outbox_waiting: bool,
+    /// The refusals that too few holders have, by the key of their setting.
+    unlisted_refusals: BTreeMap<String, UnlistedRefusal>,
     /// The partners that have refused the record on their last connection.
     refusing_links: BTreeSet<LinkId>,
     /// The deadline of each barrier, and whether it also waits for the entries.
@@ -149,6 +156,7 @@ impl Node {
         }
         if self.is_restored() || !self.recovery.locator.holders.is_empty() {
             self.recovery.gate = Gate::Closed { deadline: None };
+            self.set_outbox_waiting(true);
         }
         self.repeat_ended_documents();
     }
@@ -388,6 +396,7 @@ impl Node {
             }
         }
         self.delete_records(IGNORED_LOGS_KEY.into());
+        self.set_outbox_waiting(false);
         self.leave_restored_mode(now);
     }
 
@@ -409,6 +418,9 @@ impl Node {
                 self.finish_restore(now);
             }
             self.restore_outbox(now);
+            if has_quorum && !self.is_restored() {
+                self.set_outbox_waiting(false);
+            }
         }
     }
 
@@ -462,6 +474,7 @@ impl Node {
             self.resume_links(now);
         }
         self.advance_uploads(now);
+        self.list_stored_refusals(now);
     }
 
     /// Returns whether the only timer is that of the next upload of entries.

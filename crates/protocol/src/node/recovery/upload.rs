@@ -13,9 +13,9 @@ use crate::node::records::PAGE_RECORD_COUNT;
 use crate::node::{Node, Output, RequestId, TrustlineView};
 use crate::recovery::{
     ADDRESS_SECTION, ENDED_SECTION, Item, LOCATOR_KEY, LOG_UPLOAD_DELAY, Locator, LogPart, MAX_SEGMENT_BYTES,
-    PEER_KEY_SECTION, REFUSED, RecoveryMessage, Segment, SegmentHeader,
+    PEER_KEY_SECTION, RecoveryMessage, Segment, SegmentHeader,
 };
-use crate::storage::{Record, SETTING_PREFIX, Write, WriteBatch, format_setting_key, get_prefix_end};
+use crate::storage::{SETTING_PREFIX, Write, WriteBatch, format_setting_key, get_prefix_end};
 use crate::{Digest, LinkId, Time, wire};
 
 /// The shortest time between two uploads of changed settings, unless a barrier waits or a document has ended.
@@ -111,6 +111,8 @@ pub(super) struct Upload {
     discards_logs: bool,
     /// The segment that awaits its answer.
     in_flight: Option<SegmentHeader>,
+    /// The keys of the settings in that segment.
+    in_flight_settings: Vec<String>,
 }
 
 /// Returns the prefix of the records that tell how many entries of each link `holder` has.
@@ -128,21 +130,12 @@ impl Node {
         self.recovery.barriers.push((deadline, request, includes_logs));
     }
 
-    /// Notes what `batch` changes, and adds a setting for each document that it refuses.
-    pub(in crate::node) fn observe_batch(&mut self, batch: &mut WriteBatch) {
+    /// Notes what `batch` changes.
+    pub(in crate::node) fn observe_batch(&mut self, batch: &WriteBatch) {
         if self.recovery.key.is_none() {
             return;
         }
         self.recovery.held.start_transaction();
-        let list_refusals = |pair: &[Write]| match pair {
-            [Write::Outbox { link, position, record: None }, Write::Refusal(refusal)] => {
-                let id = self.links[link.get_index()].replica.id;
-                let key = format_setting_key(ENDED_SECTION, &format!("{id}/{position}"));
-                Some(Write::Record(Box::new(Record { key, stamp: refusal.refused_at, value: Some(REFUSED.into()) })))
-            }
-            _ => None,
-        };
-        batch.writes.extend(Vec::from_iter(batch.writes.windows(2).filter_map(list_refusals)));
         let changes = &mut self.recovery.changes;
         for write in &batch.writes {
             match write {
@@ -163,7 +156,7 @@ impl Node {
     pub(in crate::node) fn schedule_upload(&mut self, now: Time) {
         let changes = &mut self.recovery.changes;
         if !changes.unwritten_keys.is_empty() {
-            // Until the holders have a refusal, the loss of this disk would send its document again.
+            // A refusal is listed only once the holders have it.
             let prefix = format_setting_key(ENDED_SECTION, "");
             let is_ending = |key: &ItemKey| matches!(key, ItemKey::Setting(key) if key.starts_with(&prefix));
             if changes.unwritten_keys.iter().any(is_ending) {
@@ -402,6 +395,8 @@ impl Node {
             discards_logs: std::mem::take(&mut upload.discards_logs),
             ends_snapshot: upload.is_snapshot_running && upload.scan_key.is_none() && upload.keys.is_empty(),
         };
+        let find_key = |item: &Item| if let Item::Setting(record) = item { Some(record.key.clone()) } else { None };
+        upload.in_flight_settings = items.iter().filter_map(find_key).collect();
         let Some(key) = &self.recovery.key else { return };
         let bytes = key.seal(&self.get_peer_key(link).0, &Segment { header, items });
         if !is_log {
@@ -510,6 +505,9 @@ impl Node {
         let upload = upload.ok_or("an answer to a segment that this node has not sent")?;
         let is_complete =
             upload.in_flight.take().is_some_and(|header| header.ends_snapshot) || !upload.is_snapshot_running;
+        for key in std::mem::take(&mut upload.in_flight_settings).iter().filter(|_| accepts_logs.is_some()) {
+            self.recovery.unlisted_refusals.get_mut(key).map(|refusal| refusal.holders.insert(link));
+        }
         match accepts_logs {
             Some(accepts_logs) => session.accepts_logs = accepts_logs,
             None => drop(self.recovery.refusing_links.insert(link)),

@@ -1,0 +1,98 @@
+//! Keeps a lost or old disk from sending a queued document that was withdrawn or refused.
+//!
+//! Each such ending is a setting of the recovery record. A refusal is listed once a majority of the holders has it, and
+//! the documents of earlier runs are sent once half of the holders have answered. The two sets always share a holder.
+
+use std::collections::BTreeSet;
+
+use crate::ledger::{Rejection, WithdrawError};
+use crate::node::Node;
+use crate::recovery::{ENDED_SECTION, REFUSED, WITHDRAWN};
+use crate::storage::{Record, format_setting_key};
+use crate::{LinkId, Time, TrustlineId, wire};
+
+/// A refused document that the owner still sees as queued.
+pub(super) struct UnlistedRefusal {
+    link: LinkId,
+    position: u64,
+    /// The holders that have stored the refusal.
+    pub holders: BTreeSet<LinkId>,
+}
+
+impl Node {
+    /// See [`Replica::withdraw_document`](sinbrook_ledger::Replica::withdraw_document).
+    pub fn withdraw_document(&mut self, link: LinkId, position: u64, is_forced: bool) -> Result<(), WithdrawError> {
+        self.activate_link(link);
+        self.links[link.get_index()].replica.withdraw_document(position, is_forced, &mut self.effects)?;
+        let key = self.format_ending_key(link, position);
+        self.write_record(Record { key, stamp: Time(position as i64), value: Some(WITHDRAWN.into()) });
+        Ok(())
+    }
+
+    /// Takes a [`LedgerEffect::Refused`](crate::ledger::LedgerEffect::Refused).
+    pub(in crate::node) fn record_refusal(&mut self, now: Time, link: LinkId, position: u64, rejection: &Rejection) {
+        if self.recovery.key.is_none() {
+            return;
+        }
+        let (key, value) = (self.format_ending_key(link, position), [REFUSED, &wire::encode(rejection)].concat());
+        self.write_record(Record { key: key.clone(), stamp: now.shift(self.wall_clock_offset), value: Some(value) });
+        self.recovery.unlisted_refusals.insert(key, UnlistedRefusal { link, position, holders: BTreeSet::new() });
+        self.recovery.needs_review = true;
+    }
+
+    fn format_ending_key(&self, link: LinkId, position: u64) -> String {
+        format_setting_key(ENDED_SECTION, &format!("{}/{position}", self.links[link.get_index()].replica.id))
+    }
+
+    /// Lists the refusals that enough holders have. A restored node uploads nothing, so it lists all.
+    pub(super) fn list_stored_refusals(&mut self, now: Time) {
+        let holders = if self.is_restored() { Vec::new() } else { self.list_holders() };
+        self.effects.has_holders = !holders.is_empty();
+        let sessions = &self.recovery.sessions;
+        let is_stored = |_: &String, refusal: &mut UnlistedRefusal| {
+            let mut missing = holders.iter().filter(|holder| !refusal.holders.contains(holder));
+            // No document is sent to a holder before that has answered, so it suffices while the others are away.
+            let has_peer = holders.contains(&refusal.link) && refusal.holders.contains(&refusal.link);
+            2 * missing.clone().count() < holders.len().max(1)
+                || (has_peer && !missing.any(|holder| sessions.contains_key(holder)))
+        };
+        for (_, refusal) in Vec::from_iter(self.recovery.unlisted_refusals.extract_if(.., is_stored)) {
+            let state = &mut self.links[refusal.link.get_index()];
+            let clocks = state.get_clocks(now, self.wall_clock_offset);
+            state.replica.list_refusal(refusal.position, clocks, &mut self.effects);
+            self.activate_link(refusal.link);
+        }
+    }
+
+    /// Stops or resumes the sending of the documents that are queued now.
+    pub(super) fn set_outbox_waiting(&mut self, is_waiting: bool) {
+        if std::mem::replace(&mut self.recovery.is_outbox_waiting, is_waiting) != is_waiting {
+            for link in self.iter_links() {
+                self.links[link.get_index()].replica.set_awaits_holders(is_waiting);
+                self.activate_link(link);
+            }
+        }
+    }
+
+    /// Returns the trustline, the outbox position and the setting's value of each ended document.
+    fn list_ended_documents(&self) -> impl Iterator<Item = (TrustlineId, u64, Vec<u8>)> + use<> {
+        self.list_values(&format_setting_key(ENDED_SECTION, "")).into_iter().filter_map(|(key, value)| {
+            let (id, position) = key.split_once('/')?;
+            Some((id.parse().ok()?, position.parse().ok()?, value))
+        })
+    }
+
+    /// Returns the trustlines on which the owner has ever withdrawn a document.
+    pub fn list_withdrawing_trustlines(&self) -> BTreeSet<TrustlineId> {
+        self.list_ended_documents().filter_map(|(id, _, value)| (value == WITHDRAWN).then_some(id)).collect()
+    }
+
+    pub(super) fn repeat_ended_documents(&mut self) {
+        for (id, position, value) in self.list_ended_documents() {
+            let Some(link) = self.find_link(id) else { continue };
+            let rejection = value.strip_prefix(REFUSED).and_then(|bytes| wire::decode(bytes).ok());
+            let replica = &mut self.links[link.get_index()].replica;
+            replica.end_document(position, value == WITHDRAWN, rejection, &mut self.effects);
+        }
+    }
+}

@@ -1,0 +1,33 @@
+# Refusals and withdrawals that outlast a disk
+
+## Problem
+A queued document has copies at the holders and on old disks. Its refusal was listed before any holder had it ([6204](bugs/6204.md)), and an old disk sent
+it after one second without an answer ([805](bugs/805.md)).
+
+## Options
+
+| Option | Result |
+|---|---|
+| Wait for all holders after each start | Safe once any holder has the ending. One firm on holiday then stops, for three days, every trustline that had a document queued overnight |
+| Wait a longer fixed time | Moves the bug |
+| Note each refusal in the log | Needs no holder, but does nothing for withdrawals, whose peer is away |
+| Let new documents pass the waiting ones | Breaks the order of documents after an ordinary restart |
+| **Quorums** (chosen) | A refusal is listed once a majority has it. Documents of earlier runs are sent once half have answered. One absent holder delays neither |
+
+Until it is listed, a refused document stays in the outbox with the reason `holders`. It is never sent again, and restricts nothing. Its setting has the cause, so
+a restart or a lost disk lists the true one. A client that submits a waiting document again releases it, because that is a new decision.
+
+## What no design avoids
+A withdrawal cannot wait for holders: it is needed while the peer is away, and that may be the only holder. Compare two runs. In the first, a node restarts with a queued
+invoice, and holder H is away. In the second, the owner withdrew the invoice while only H was connected, the directory was rolled back, and H is away. The node
+sees the same in both. So it either sends a withdrawn invoice, or lets one absent third firm stop an invoice between two running firms for as long as it is away.
+`sinbrook withdraw` says when too few holders have the withdrawal.
+
+For a block, a write-off or a revoked login, the same two runs have no queued document. The node would have to refuse every invoice, lift and login after each start
+until the holders answer, which breaks P4 and P5 for loops whose nodes all run. So those decisions return with the first holder that has them.
+
+## Wrong guess
+The first version still sent the invoice. The withdrawal arrived on a synced trustline, where a document of an earlier run counted as possibly sent.
+
+## Cost
+No message or write is added. A stored document's refusal is listed one upload later.
