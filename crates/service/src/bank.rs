@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
+use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_formats::import::bank::BankStatement;
 use sinbrook_formats::import::{ImportState, RowOutcome};
 use sinbrook_protocol::ledger::Source;
 use sinbrook_protocol::node::DocumentState;
 use sinbrook_reconciliation::payments::{
-    BankEffect, BankReport, PlannedDocument, StatementOptions, StatementPlan, build_posted_through, plan_statements,
+    BankEffect, BankReport, PlannedDocument, StatementOptions, StatementPlan, build_posted_through,
+    limit_unassigned_credits, plan_statements,
 };
 use sinbrook_store::database::Reader;
 use sinbrook_store::local_settings::LocalSettings;
@@ -68,9 +70,21 @@ impl Service {
             let options = StatementOptions { posted_through, first_day: from, archived_keys, archived_days };
             Ok::<_, ServiceError>(plan_statements(&firm, views, ledger, statements, &options)?)
         });
-        let StatementPlan { mut reports, documents, mut attestations } = plan.await??;
+        let StatementPlan { mut reports, documents, mut attestations, unassigned_credits } = plan.await??;
         if is_preview {
             return Ok(reports);
+        }
+        let keep_credits = move |local_settings: &mut LocalSettings| {
+            local_settings.unassigned_credits.extend(unassigned_credits);
+            let today = read_wall_clock().get_date();
+            Ok::<_, ServiceError>(limit_unassigned_credits(&mut local_settings.unassigned_credits, today))
+        };
+        if let Some(day) = self.local_settings.update(keep_credits).await? {
+            let warning = format!(
+                "too many skipped credits have numbers, so those up to {day} are not kept for later invoices; import \
+                 their statements again after you post an invoice that one of them pays"
+            );
+            reports.iter_mut().for_each(|report| report.warnings.push(warning.clone()));
         }
         let targets = Vec::from_iter(documents.iter().map(|planned| (planned.link, planned.item_index)));
         let documents = documents.into_iter().map(|PlannedDocument { link, document, .. }| (link, document));

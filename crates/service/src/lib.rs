@@ -52,7 +52,7 @@ mod transfers;
 mod trustlines;
 
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use sinbrook_client::api::BackupStatus;
 use sinbrook_engine::event_loop::{EngineHandle, RecoveryEvent};
@@ -60,7 +60,6 @@ use sinbrook_engine::peer::Endpoint;
 use sinbrook_engine::settings_store::SettingsStore;
 use sinbrook_platform::descriptors::get_file_task_count;
 use sinbrook_protocol::{Identity, Node, Signer};
-use sinbrook_reconciliation::payments::WaitingCredits;
 use sinbrook_store::clearing::ClearingSchedule;
 use sinbrook_store::config::Config;
 use sinbrook_store::database::Reader;
@@ -115,7 +114,7 @@ pub struct Service {
     plan_lock: Arc<Mutex<()>>,
     blocking_tasks: Arc<Semaphore>,
     /// Only a directory of an earlier release has them.
-    waiting_credits: OnceLock<Arc<WaitingCredits>>,
+    waiting_credits: std::sync::Mutex<transfers::WaitingCreditState>,
 }
 
 impl Service {
@@ -152,7 +151,7 @@ impl Service {
             must_restart: watch::Sender::new(false),
             authenticator: logins::Authenticator::default(),
             plan_lock: Arc::default(),
-            waiting_credits: OnceLock::new(),
+            waiting_credits: Default::default(),
             blocking_tasks: Arc::new(Semaphore::new(MAX_BLOCKING_TASKS.min(get_file_task_count() / 2))),
         });
         service.follow_source();

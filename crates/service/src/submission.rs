@@ -7,9 +7,10 @@ use std::time::Duration;
 use sinbrook_client::api::Receipt;
 use sinbrook_engine::event_loop::authors::keep_author;
 use sinbrook_formats::calendar::read_wall_clock;
-use sinbrook_protocol::ledger::{Document, DocumentKind, Submission};
-use sinbrook_protocol::node::{DocumentState, SubmitError};
+use sinbrook_protocol::ledger::{Document, DocumentKey, DocumentKind, Submission};
+use sinbrook_protocol::node::{DocumentState, SubmitError, TrustlineView};
 use sinbrook_protocol::{LinkId, Node};
+use sinbrook_reconciliation::payments::WaitingCredits;
 use tokio::sync::{OwnedMutexGuard, oneshot};
 
 use super::receipt::SubmittedDocument;
@@ -25,6 +26,19 @@ const CHUNK_PAUSE: Duration = Duration::from_millis(4);
 /// Keeps other plans out until the engine has the documents of this one, so that the next plan sees them.
 pub struct PlanGuard(#[expect(dead_code, reason = "only its drop matters")] OwnedMutexGuard<()>);
 
+/// Returns the pending credits that must precede `document` on `link`, because skipped bank rows name it.
+fn list_questions(credits: &WaitingCredits, node: &Node, link: LinkId, document: &Document) -> Vec<Document> {
+    let TrustlineView { id, side, record, .. } = node.get_trustline(link);
+    let has_document = |kind, number: &str| {
+        node.find_document(link, &DocumentKey { issuer: side, kind, number: number.into() }).is_some()
+            || node.find_pending_document(link, kind, number).is_some()
+    };
+    let account = (id, record.state.get_account(side).source);
+    let mut questions = credits.list_questions(account, document, read_wall_clock().get_date(), has_document);
+    questions.retain(|_| node.find_own_document(link, document).is_none());
+    questions
+}
+
 impl Service {
     /// Issues the documents that `build` derives from the node, in order on each trustline and before anything else
     /// changes the node. Returns one result for each item of `build`.
@@ -33,17 +47,15 @@ impl Service {
         build: impl FnOnce(&Node) -> Vec<Result<(LinkId, D), ServiceError>> + Send + 'static,
     ) -> Vec<Result<Receipt, ServiceError>> {
         let (sender, submitted) = oneshot::channel::<Vec<_>>();
-        let waiting_credits = self.waiting_credits.get().cloned();
+        let waiting_credits = self.get_waiting_credits();
         let list_submissions = move |node: &Node| {
             let mut submissions = Vec::new();
             let mut add_submission = |(link, submission): (LinkId, D)| {
                 let submission = submission.into();
                 let (document, raises_limit) = (submission.document.clone(), submission.options.raises_limit);
                 let was_pending = node.find_pending_match(link, &document).is_some();
-                if let Some(credits) = waiting_credits.as_ref().filter(|_| !was_pending) {
-                    let mut questions =
-                        credits.list_questions(node.get_trustline(link).id, &document, read_wall_clock().get_date());
-                    questions.retain(|_| node.find_own_document(link, &document).is_none());
+                if !was_pending {
+                    let questions = list_questions(&waiting_credits, node, link, &document);
                     submissions.extend(questions.into_iter().map(|question| Ok((link, question.into()))));
                 }
                 submissions.push(Ok((link, submission)));

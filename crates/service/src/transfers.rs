@@ -2,14 +2,17 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use serde::Deserialize;
 use sinbrook_client::api::Receipt;
 use sinbrook_protocol::{Amount, TrustlineId};
-use sinbrook_reconciliation::payments::{ArchivedTransfer, PaymentRequest, Resolution, Transfer, WaitingCredits};
+use sinbrook_reconciliation::payments::{
+    ArchivedTransfer, PaymentRequest, Resolution, Transfer, UnassignedCredit, WaitingCredits,
+};
 use sinbrook_reports::Search;
+use sinbrook_store::local_settings::LocalSettings;
 use sinbrook_store::transfer_archive::{has_file, read_messages, read_unassigned_transfers, read_unfinished_transfers};
 use utoipa::{IntoParams, ToSchema};
 
@@ -58,6 +61,16 @@ pub struct ResolutionRequest {
     pub amount: Option<Amount>,
     /// `record` answers `needs_confirmation`.
     pub decision: Option<PaymentDecision>,
+}
+
+/// The credits that await their invoices.
+#[derive(Default)]
+pub(crate) struct WaitingCreditState {
+    /// Those of the releases up to 0.4.0.
+    archived_credits: BTreeMap<String, UnassignedCredit>,
+    /// The settings whose credits `index` has beside those.
+    settings: Weak<LocalSettings>,
+    index: Arc<WaitingCredits>,
 }
 
 impl Service {
@@ -210,11 +223,24 @@ impl Service {
         });
     }
 
+    /// Returns the index of the credits that await their invoices, which follows the settings.
+    pub(crate) fn get_waiting_credits(&self) -> Arc<WaitingCredits> {
+        let (mut state, settings) = (self.waiting_credits.lock().expect("no holder panics"), self.local_settings.get());
+        if state.settings.as_ptr() != Arc::as_ptr(&settings) {
+            let credits = state.archived_credits.clone().into_iter().chain(settings.unassigned_credits.clone());
+            (state.index, state.settings) = (WaitingCredits::new(credits.collect()).into(), Arc::downgrade(&settings));
+        }
+        state.index.clone()
+    }
+
     /// Loads the credits that await their invoices, and excludes the invoices that record returns.
     async fn convert_credits_and_returns(self: &Arc<Self>) -> Result<(), ServiceError> {
         let data_directory = self.data_directory.clone();
         let transfers = self.run_blocking(move || read_unassigned_transfers(&data_directory)).await?;
-        self.waiting_credits.set(WaitingCredits::new(transfers.map_err(ServiceError::internal)?).into()).ok();
+        let transfers = transfers.map_err(ServiceError::internal)?;
+        let archived_credits = transfers.iter().filter_map(ArchivedTransfer::to_unassigned_credit).collect();
+        *self.waiting_credits.lock().expect("no holder panics") =
+            WaitingCreditState { archived_credits, ..Default::default() };
         let (guard, views) = (self.start_plan().await, self.read_accounts().await);
         let list_exclusions = move |ledger: &_| {
             let mut exclusions = Vec::new();

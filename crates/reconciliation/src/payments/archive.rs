@@ -1,26 +1,18 @@
 //! Converts what the releases up to 0.4.0 have left: open transfers, credits that await their invoices, and returns.
 
-use std::collections::{BTreeSet, HashMap};
-
 use serde::Deserialize;
 use sinbrook_formats::calendar::to_protocol_date;
-use sinbrook_formats::import::bank::{BankTransaction, list_clear_number_keys};
-use sinbrook_formats::numbers::get_number_key;
+use sinbrook_formats::import::bank::BankTransaction;
 use sinbrook_protocol::ledger::{
-    CreditOrigin, Date, Document, DocumentBody, DocumentKind, MAX_NAMED_INVOICES, PendingCredit,
+    CreditOrigin, Document, DocumentBody, DocumentKind, MAX_NAMED_INVOICES, PendingCredit,
 };
 use sinbrook_protocol::{Amount, TrustlineId};
 
-use super::attestation::build_question;
 use super::classification::describe_foreign_amount;
-use super::numbers::{CREDIT_LABEL, RETURN_LABEL, format_number, format_prefix, split_number};
+use super::numbers::{CREDIT_LABEL, RETURN_LABEL, format_prefix, split_number};
 use super::transfers::exclude_return;
+use super::unassigned::UnassignedCredit;
 use super::{Account, format_text};
-
-/// A credit awaits an invoice that is dated up to this long after it, because numbers may restart each year.
-const MAX_WAITING_DAYS: i32 = 180;
-/// A shorter last part of an invoice's number does not name it.
-const MIN_SHORT_NUMBER_BYTES: usize = 3;
 
 /// A record of `transfers.sqlite`.
 #[derive(Clone, Debug, Deserialize)]
@@ -61,51 +53,13 @@ struct Row {
     transaction: BankTransaction,
 }
 
-/// The bank credits whose texts have the number of an invoice that no trustline had. No log can have them before it.
-#[derive(Debug, Default)]
-pub struct WaitingCredits {
-    transfers: Vec<ArchivedTransfer>,
-    indexes_by_key: HashMap<String, Vec<usize>>,
-}
-
-impl WaitingCredits {
-    /// Indexes `transfers`, which were listed on no trustline.
-    pub fn new(transfers: Vec<ArchivedTransfer>) -> Self {
-        let mut indexes_by_key = HashMap::<_, Vec<_>>::new();
-        for (index, transfer) in transfers.iter().enumerate().filter(|(_, transfer)| transfer.amount > Amount::ZERO) {
-            let keys = transfer.rows.iter().take(1).flat_map(|row| list_clear_number_keys(&row.transaction.reference));
-            keys.filter(|key| key.contains(char::is_numeric))
-                .for_each(|key| indexes_by_key.entry(key).or_default().push(index));
-        }
-        Self { transfers, indexes_by_key }
-    }
-
-    /// Returns the questions that must precede `document` on `trustline`, if it is an invoice that a credit names.
-    pub fn list_questions(&self, trustline: TrustlineId, document: &Document, today: Date) -> Vec<Document> {
-        let Some(invoice) = document.get_invoice() else { return Vec::new() };
-        let key = get_number_key(&document.number);
-        let last_part = key.rsplit_once(' ').map(|(_, part)| part).filter(|part| part.len() >= MIN_SHORT_NUMBER_BYTES);
-        let indexes = [Some(&*key), last_part].into_iter().filter_map(|key| self.indexes_by_key.get(key?)).flatten();
-        let ask_about = |index: &usize| {
-            let ArchivedTransfer { id, payer_trustline_id, rows, .. } = &self.transfers[*index];
-            let BankTransaction { value_date, amount, charge, .. } = rows[0].transaction;
-            // The peer has no share in what it does not owe, and must not learn that amount.
-            let (amount, day) = ((amount + charge).min(invoice.amount), to_protocol_date(value_date));
-            let number =
-                format_number(&format_prefix(CREDIT_LABEL, value_date, amount), trustline, &format!("{id} {key}"));
-            let (invoices, origin) = (vec![document.number.clone()], CreditOrigin::UnclearCredit);
-            let credit = PendingCredit { amount, day, invoices, origin, text: None };
-            (*payer_trustline_id != Some(trustline)
-                && invoice.issue_date.unwrap_or(today) <= day.add_days(MAX_WAITING_DAYS))
-            .then(|| {
-                build_question(
-                    number,
-                    credit,
-                    "it names an invoice that followed its bank statement, and has another payer",
-                )
-            })
-        };
-        BTreeSet::from_iter(indexes).into_iter().filter_map(ask_about).collect()
+impl ArchivedTransfer {
+    /// Returns the key and the credit of a transfer that was listed on no trustline, if it may name a later invoice.
+    pub fn to_unassigned_credit(&self) -> Option<(String, UnassignedCredit)> {
+        let transaction = &self.rows.first()?.transaction;
+        let mut credit = UnassignedCredit::from_row(transaction, None)?;
+        credit.payer_trustline_id = self.payer_trustline_id;
+        Some((self.id.clone(), credit))
     }
 }
 

@@ -197,7 +197,8 @@ impl<'a> Classifier<'a> {
         links.into_iter().map(build_part).collect()
     }
 
-    fn describe_currency(&self, transaction: &BankTransaction) -> Option<String> {
+    /// Returns the cause of a doubt about `transaction` if it is in another currency.
+    pub fn describe_currency(&self, transaction: &BankTransaction) -> Option<String> {
         let currency = transaction.currency.as_ref().filter(|currency| !denotes_currency(currency, self.currency))?;
         Some(describe_foreign_amount(transaction.amount, currency))
     }

@@ -14,9 +14,10 @@ mod statement;
 mod tests;
 mod transfers;
 mod typed;
+mod unassigned;
 
 pub use account::{Account, AccountLog, AccountView, FirmView, LogReader, build_posted_through};
-pub use archive::{ArchivedTransfer, WaitingCredits};
+pub use archive::ArchivedTransfer;
 pub(crate) use attestation::CAP_PREFIX;
 pub use statement::{
     BankEffect, BankReport, MatchedTransaction, PlannedDocument, StatementOptions, StatementPlan, plan_statements,
@@ -24,3 +25,4 @@ pub use statement::{
 use transfers::format_text;
 pub use transfers::{Resolution, Transfer};
 pub use typed::{CreditNoteRequest, PaymentDecision, PaymentError, PaymentRequest, TypedPlan};
+pub use unassigned::{UnassignedCredit, WaitingCredits, limit_unassigned_credits};

@@ -1,9 +1,10 @@
-//! The document numbers of bank rows. They are those of release 0.4.0, so a log recognizes the rows that it has booked.
+//! The document numbers of bank rows. They start with those of release 0.4.0, so a log recognizes the rows that it has
+//! booked. A suffix identifies the bank account, if the file names it.
 
 use std::collections::HashMap;
 
 use jiff::civil::Date;
-use sinbrook_formats::import::bank::BankTransaction;
+use sinbrook_formats::import::bank::{BankTransaction, is_iban};
 use sinbrook_formats::numbers::hash_text;
 use sinbrook_formats::table::normalize_keyword;
 use sinbrook_protocol::{Amount, TrustlineId};
@@ -15,6 +16,40 @@ pub(super) const RETURN_LABEL: &str = "return";
 /// Starts the number of the report that this firm has paid the peer.
 pub(super) const OWN_DEBIT_LABEL: &str = "debit";
 const ID_LENGTH: usize = 16;
+const IBAN_LABEL: &str = " iban ";
+const ACCOUNT_LABEL: &str = " account ";
+const ACCOUNT_HASH_LENGTH: usize = 6;
+
+/// Whether two rows of one day and amount, from different files, are one transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Similarity {
+    Distinct,
+    /// They differ in something that two files could also print differently.
+    Doubtful,
+    /// Nothing tells them apart.
+    Same,
+}
+
+/// Returns the end of the number of a row of the bank `account` on `trustline`.
+pub(super) fn format_account_suffix(trustline: TrustlineId, account: Option<&str>) -> String {
+    account.map_or_else(String::new, |account| {
+        let label = if is_iban(account) { IBAN_LABEL } else { ACCOUNT_LABEL };
+        format!("{label}{:.ACCOUNT_HASH_LENGTH$}", hash_text(&format!("{trustline} {account}")))
+    })
+}
+
+/// Compares the bank accounts in the `numbers` of two rows. Only an IBAN is the only identifier of its account.
+pub(super) fn compare_accounts(numbers: [&str; 2]) -> Similarity {
+    let find_account = |number: &str| {
+        let find_hash = |label| Some((label, number.split_once(label)?.1.get(..ACCOUNT_HASH_LENGTH)?.to_owned()));
+        [IBAN_LABEL, ACCOUNT_LABEL].into_iter().find_map(find_hash)
+    };
+    match numbers.map(find_account) {
+        [Some((IBAN_LABEL, first)), Some((IBAN_LABEL, second))] if first != second => Similarity::Distinct,
+        [Some(first), Some(second)] if first != second => Similarity::Doubtful,
+        _ => Similarity::Same,
+    }
+}
 
 /// Returns the key of each of the `transactions` of one file: a hash of its content, and its ordinal among equal rows.
 pub(super) fn list_row_keys<'a>(transactions: impl Iterator<Item = &'a BankTransaction>) -> Vec<String> {

@@ -20,15 +20,19 @@ use super::attestation::{UNENTERED_CAUSE, build_question};
 use super::classification::{Classifier, Part, Role};
 use super::entered::EnteredCredits;
 use super::numbers::{
-    CREDIT_LABEL, OWN_DEBIT_LABEL, RETURN_LABEL, format_number, format_prefix, get_transfer_id, list_row_keys,
-    split_number,
+    CREDIT_LABEL, OWN_DEBIT_LABEL, RETURN_LABEL, Similarity, compare_accounts, format_account_suffix, format_number,
+    format_prefix, get_transfer_id, list_row_keys, split_number,
 };
+use super::unassigned::UnassignedCredit;
 use super::{Account, AccountView, FirmView, LogReader, PaymentError, build_posted_through, format_text};
 use sinbrook_formats::numbers::hash_text;
 
 /// The days that a transfer may take from the debtor's account to the creditor's.
 const MAX_TRANSFER_DAYS: i32 = 5;
+/// The most rows of one customer, day and amount with which a row is compared. Beyond them it may be a question.
+const MAX_COMPARED_ROWS: usize = 256;
 const REDATED_CAUSE: &str = "another file has a row of this amount on a nearby day, which may be this one";
+pub(super) const SIMILAR_CAUSE: &str = "another file has a row of this day and amount, which may be this one";
 const EARLY_PAYMENT_CAUSE: &str = "a payment that was typed before the source became bank may have this money";
 const TYPED_CAUSE: &str = "the source is typed; record it, or dismiss it if a typed payment has it";
 
@@ -125,6 +129,8 @@ pub struct StatementPlan {
     pub documents: Vec<PlannedDocument>,
     /// The documents that post the days. Each may be issued only once its trustline has accepted all of `documents`.
     pub attestations: Vec<(LinkId, Document)>,
+    /// The skipped credits that may name a later invoice, by the key of their row. The caller keeps them.
+    pub unassigned_credits: BTreeMap<String, UnassignedCredit>,
 }
 
 /// The part of one trustline in a row.
@@ -173,9 +179,12 @@ pub fn plan_statements(
         let (first_day, last_day) = (statement.get_first_day(), statement.get_last_day());
         let file_dates =
             FileDates { first_day, last_day, format_index: formats.range(..describe_format(&statement)).count() };
-        plan.reports.push(classify_rows(&classifier, &views, statement, (index, file_dates), &mut rows_by_link));
+        let outputs = (&mut rows_by_link, &mut plan.unassigned_credits);
+        plan.reports.push(classify_rows(&classifier, &views, statement, (index, file_dates), outputs));
     }
     drop(classifier);
+    plan.unassigned_credits
+        .retain(|_, credit| firm.source != Source::Bank || Some(credit.booking_date) >= firm.bank_from);
     let mut gap_days = Vec::new();
     for view in &mut views {
         let (link, rows) = (view.link, rows_by_link.remove(&view.link).unwrap_or_default());
@@ -237,13 +246,13 @@ fn describe_days(firm: &FirmView, posted_through: Option<Date>, gap_days: &[Date
     })
 }
 
-/// Returns the report of `statement` without results, and adds its rows to those of their trustlines.
+/// Returns the report of `statement` without results, and adds its rows to those of their trustlines or to the unassigned credits.
 fn classify_rows(
     classifier: &Classifier,
     views: &[AccountView],
     statement: BankStatement,
     (report_index, file_dates): (usize, FileDates),
-    rows_by_link: &mut BTreeMap<LinkId, Vec<Row>>,
+    (rows_by_link, unassigned_credits): (&mut BTreeMap<LinkId, Vec<Row>>, &mut BTreeMap<String, UnassignedCredit>),
 ) -> BankReport {
     let BankStatement { layout, items: transactions, mut skipped, cancelled, column_layout, .. } = statement;
     let (keys, booked_count) = (list_row_keys(transactions.iter().chain(&cancelled)), transactions.len());
@@ -264,7 +273,11 @@ fn classify_rows(
                 item.outcome.set_state(ImportState::Unmatched, message.into());
                 items.push(item);
             }
-            Err(cause) => skipped.push(transaction.to_skipped(cause)),
+            Err(cause) => {
+                skipped.push(transaction.to_skipped(cause));
+                let credit = UnassignedCredit::from_row(&transaction, classifier.describe_currency(&transaction));
+                unassigned_credits.extend(credit.map(|credit| (key, credit)));
+            }
             Ok(parts) => {
                 for Part { link, role, amount, invoices, announcement, is_from_peer } in parts {
                     let label = match role {
@@ -313,6 +326,29 @@ fn list_nearby_days(day: Date) -> impl Iterator<Item = Date> {
     (-MAX_TRANSFER_DAYS..=MAX_TRANSFER_DAYS).filter_map(move |offset| day.checked_add(offset.days()).ok())
 }
 
+/// Removes the one of `others` that is most similar to the row with `number` and `invoices`, unless all are distinct from
+/// it. Each has the number and the invoices of a row of the same day and amount.
+fn take_similar_row(others: &mut Vec<(String, Vec<String>)>, number: &str, invoices: &[String]) -> Similarity {
+    let mut best = (Similarity::Distinct, 0);
+    for (index, (other_number, other_invoices)) in others.iter().enumerate().take(MAX_COMPARED_ROWS) {
+        let is_disjoint = !(invoices.is_empty() || other_invoices.is_empty())
+            && !invoices.iter().any(|invoice| other_invoices.contains(invoice));
+        let limit = if is_disjoint { Similarity::Doubtful } else { Similarity::Same };
+        best = best.max((compare_accounts([number, other_number]).min(limit), index));
+    }
+    match best {
+        (Similarity::Distinct, _) if others.len() > MAX_COMPARED_ROWS => Similarity::Doubtful,
+        (Similarity::Distinct, _) => Similarity::Distinct,
+        (similarity, index) => {
+            // A doubtful match must leave the other row to one that is the same.
+            if similarity == Similarity::Same {
+                others.swap_remove(index);
+            }
+            similarity
+        }
+    }
+}
+
 /// The days of one account.
 #[derive(Clone, Copy)]
 struct Period {
@@ -357,16 +393,16 @@ impl AccountPlanner<'_, '_> {
             }
             _ => None,
         });
-        // The number of rows with each prefix that this import books or asks about without a pending credit of their own.
-        let mut new_counts = BTreeMap::<String, usize>::new();
+        // By prefix, the numbers of the rows that this import books or asks about without a pending credit of their own.
+        let mut new_numbers = BTreeMap::<String, Vec<String>>::new();
         rows.sort_by(|first, second| (first.item_index.0, &first.prefix).cmp(&(second.item_index.0, &second.prefix)));
         // The prefixes of the earlier files' rows, each with the format of its file.
         let mut earlier_prefixes = BTreeSet::new();
         for file_rows in rows.chunk_by(|first, second| first.item_index.0 == second.item_index.0) {
             let mut absent_counts = self.count_absent_payments(file_rows, &earlier_prefixes);
             for group in file_rows.chunk_by(|first, second| first.prefix == second.prefix) {
-                let count = self.plan_group(group, &mut absent_counts);
-                *new_counts.entry(group[0].prefix.clone()).or_default() += count;
+                let numbers = self.plan_group(group, &mut absent_counts);
+                new_numbers.entry(group[0].prefix.clone()).or_default().extend(numbers);
                 earlier_prefixes.insert((group[0].prefix.as_str(), group[0].file_dates.format_index));
             }
         }
@@ -377,7 +413,7 @@ impl AccountPlanner<'_, '_> {
                 .map(|(report, index)| (reports[report].items[index].transaction.booking_date, report, index))
         });
         if let Some(day) = self.period.new_day {
-            self.keep_unlisted_credits(new_counts);
+            self.keep_unlisted_credits(new_numbers);
             self.account.plan_unbooked_credits(day).into_iter().for_each(|question| self.add_document(question, None));
         }
     }
@@ -457,9 +493,9 @@ impl AccountPlanner<'_, '_> {
             && self.take_typed_payments(row) == Some(false)
     }
 
-    /// Plans the `rows` of one file whose numbers have the same prefix. Returns how many are new to the log, and no
-    /// longer only pending.
-    fn plan_group(&mut self, rows: &[Row], absent_counts: &mut BTreeMap<String, usize>) -> usize {
+    /// Plans the `rows` of one file whose numbers have the same prefix. Returns the numbers of those that are new to
+    /// the log, and no longer only pending.
+    fn plan_group(&mut self, rows: &[Row], absent_counts: &mut BTreeMap<String, usize>) -> Vec<String> {
         let (prefix, id) = (&rows[0].prefix, self.account.view.id);
         let list_numbers = |kind| BTreeSet::from_iter(self.account.list_own_numbers(kind, prefix, usize::MAX));
         let recording_kind =
@@ -476,10 +512,22 @@ impl AccountPlanner<'_, '_> {
                 decided.insert(number.clone());
             }
         }
-        let numbers = Vec::from_iter(rows.iter().map(|row| format_number(prefix, id, &row.key)));
+        let format_row_number = |row: &Row| {
+            let number = format_number(prefix, id, &row.key);
+            // Earlier releases have added no suffix.
+            let is_known = decided.contains(&number) || reported.contains(&number);
+            let account = self.get_item(row).transaction.account.as_deref().filter(|_| !is_known);
+            number + &format_account_suffix(id, account)
+        };
+        let numbers = Vec::from_iter(rows.iter().map(format_row_number));
         // Another file may have printed these rows differently.
-        let mut other_count = decided.len() - numbers.iter().filter(|number| decided.contains(*number)).count();
-        let (mut new_count, booked_count) = (0, rows.iter().filter(|row| !row.is_cancelled).count());
+        let mut others = Vec::new();
+        for number in decided.difference(&BTreeSet::from_iter(numbers.iter().cloned())) {
+            let kinds = [recording_kind, DocumentKind::PendingCredit];
+            let document = kinds.into_iter().find_map(|kind| self.account.find_own_document(kind, number));
+            others.push((number.clone(), document.map_or(Vec::new(), |document| document.get_named_invoices().into())));
+        }
+        let (mut new_numbers, booked_count) = (Vec::new(), rows.iter().filter(|row| !row.is_cancelled).count());
         for (row, number) in rows.iter().zip(numbers) {
             let is_pending = reported.contains(&number);
             self.listed_numbers.extend(is_pending.then(|| number.clone()));
@@ -489,9 +537,8 @@ impl AccountPlanner<'_, '_> {
             } else if decided.contains(&number) || self.options.archived_keys.contains(&row.key) {
                 Action::Skip("an earlier import has it")
             } else {
-                let has_similar = other_count > 0;
-                other_count = other_count.saturating_sub(1);
-                match self.choose_action(row, has_similar) {
+                let similarity = take_similar_row(&mut others, &number, &self.get_item(row).invoices);
+                match self.choose_action(row, similarity) {
                     Action::Report(..) | Action::Skip(_) if is_pending => Action::Skip("an earlier import has it"),
                     // The number of a pending row is taken, so `keep_unlisted_credits` asks about it.
                     Action::Book if let Some(cause) = self.find_earlier_payment(row, absent_counts) => match is_pending
@@ -502,17 +549,18 @@ impl AccountPlanner<'_, '_> {
                     action => action,
                 }
             };
-            new_count += usize::from(
-                !is_pending && !matches!(action, Action::Skip(_) | Action::Report(CreditOrigin::BankCredit, _)),
-            );
+            if !is_pending && !matches!(action, Action::Skip(_) | Action::Report(CreditOrigin::BankCredit, _)) {
+                new_numbers.push(number.clone());
+            }
             self.apply_action(row, number, action);
         }
-        new_count
+        new_numbers
     }
 
-    /// Decides about a `row` that no document records. With `has_similar`, the log has another row of its day and
-    /// amount that its file lacks.
-    fn choose_action(&mut self, row: &Row, has_similar: bool) -> Action {
+    /// Decides about a `row` that no document records. `similarity` compares it with the log's rows of its day and amount
+    /// that its file lacks.
+    fn choose_action(&mut self, row: &Row, similarity: Similarity) -> Action {
+        let has_similar = similarity == Similarity::Same;
         let Period { source, old_day, new_day } = self.period;
         let day = Some(self.get_item(row).transaction.booking_date);
         let is_archived = day <= self.options.archived_days.get(&self.account.view.id).copied();
@@ -522,8 +570,7 @@ impl AccountPlanner<'_, '_> {
             Role::UnclearCredit(cause) => (CreditOrigin::UnclearCredit, Some(cause.clone())),
             Role::UnclearDebit(cause) => (CreditOrigin::UnclearDebit, Some(cause.clone())),
         };
-        let similar_cause =
-            has_similar.then(|| "another file has a row of this day and amount, which may be this one".into());
+        let similar_cause = (similarity != Similarity::Distinct).then(|| SIMILAR_CAUSE.into());
         if source != Source::Bank {
             return match origin {
                 CreditOrigin::UnclearCredit if day <= old_day && !has_similar && self.is_unentered(row) => {
@@ -546,7 +593,10 @@ impl AccountPlanner<'_, '_> {
         match doubt {
             _ if day < self.firm.bank_from => Action::Skip("it precedes the first day of the source"),
             _ if is_covered && has_similar => Action::Skip("its day is booked"),
-            None if is_covered => Action::Report(origin, "its day is booked, but the earlier files lacked it".into()),
+            None if is_covered => Action::Report(
+                origin,
+                similar_cause.unwrap_or("its day is booked, but the earlier files lacked it".into()),
+            ),
             Some(cause) => Action::Report(origin, similar_cause.unwrap_or(cause)),
             None if day > new_day => Action::Report(CreditOrigin::BankCredit, "its day is not booked yet".into()),
             None => similar_cause.map_or(Action::Book, |cause| Action::Report(origin, cause)),
@@ -602,16 +652,17 @@ impl AccountPlanner<'_, '_> {
     }
 
     /// Turns each pending bank credit into a question that the new day would end although no row has replaced it, as
-    /// when it is from another bank account. `new_counts` has the rows that may replace one under another number.
-    fn keep_unlisted_credits(&mut self, mut new_counts: BTreeMap<String, usize>) {
+    /// when it is from another bank account. `new_numbers` has the rows that may replace one under another number.
+    fn keep_unlisted_credits(&mut self, mut new_numbers: BTreeMap<String, Vec<String>>) {
         let mut questions = Vec::new();
         self.account.visit_open_credits(|number, credit, _| {
             let is_ended =
                 credit.origin == CreditOrigin::BankCredit && Some(to_civil_date(credit.day)) <= self.period.new_day;
             let Some((prefix, ..)) = split_number(number).filter(|_| is_ended) else { return };
-            match new_counts.get_mut(prefix) {
-                Some(count @ 1..) if !self.listed_numbers.contains(number) => *count -= 1,
-                _ => questions.push((prefix.to_owned(), number.to_owned(), credit.clone())),
+            let rows = new_numbers.get_mut(prefix).filter(|_| !self.listed_numbers.contains(number));
+            let is_replaced = |row: &mut String| compare_accounts([row, number]) == Similarity::Same;
+            if rows.and_then(|rows| rows.extract_if(.., is_replaced).next()).is_none() {
+                questions.push((prefix.to_owned(), number.to_owned(), credit.clone()));
             }
         });
         for (prefix, number, credit) in questions {

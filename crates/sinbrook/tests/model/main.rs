@@ -114,6 +114,14 @@ fn histories_in_memory_satisfy_the_oracle() {
     results.assert_clearing(25.0, 20.0);
 }
 
+/// After a change from `books`, recording the question about a reduced row that an export had closed booked its money twice.
+#[test]
+fn reduced_row_that_an_export_has_closed_is_no_question() {
+    let mut random = Random::new(950_004_071);
+    let (settings, mut backend) = create_memory_history(950_004_071, &mut random);
+    assert_eq!(History::new(settings, random, &mut backend).run_days(), Ok(()));
+}
+
 #[test]
 fn debtor_report_outlasts_other_credits_without_a_posted_day() {
     let results = run_seeds(40, 1, |seed, random| {

@@ -245,6 +245,19 @@ fn imports_one_row_without_loading_the_open_rows_of_its_customer() {
     assert!(growth < MAX_GROWTH_KIBIBYTES, "one row and one page raised the peak memory by {growth} KiB");
 }
 
+#[test]
+fn asks_about_a_skipped_credit_once_its_invoice_arrives_after_a_restart() {
+    let Firms { mut mill, bakery: _bakery, .. } = launch_with_bank();
+    let path = write_statement(&mill, "bank.csv", &[(3, "Holding,120.00,INV-2001")]);
+    assert_eq!(import_statement(&mill, &[&path, "--posted-through", &format_day(1)]), json!([]));
+    mill.stop(Signal::KILL);
+    mill.start();
+    mill.run_json(&["invoice", "Bakery", "INV-2001", "150"]);
+    wait_until("the credit is a question", || list_field(&mill, "/v1/transfers", "amount") == json!(["120.00"]));
+    assert_eq!(import_statement(&mill, &[&path]), json!(["unmatched"]));
+    assert_eq!(list_field(&mill, "/v1/transfers", "amount"), json!(["120.00"]));
+}
+
 /// Release 0.4.0 has stored a credit of 120 from the florist's parent for INV-102, which the nursery had not posted.
 #[test]
 fn asks_about_a_credit_of_an_earlier_release_once_its_invoice_arrives() {

@@ -45,6 +45,8 @@ pub struct LocalSettings {
     pub bank_from: Option<jiff::civil::Date>,
     /// With the source `bank`, the latest day that an import has posted.
     pub bank_posted_through: Option<jiff::civil::Date>,
+    /// The skipped bank credits that may name a later invoice, by the key of their row.
+    pub unassigned_credits: BTreeMap<String, sinbrook_reconciliation::payments::UnassignedCredit>,
     /// An import has named the customers that are factored or collected by direct debit.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_collection_answer: bool,

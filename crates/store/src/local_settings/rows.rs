@@ -61,6 +61,7 @@ impl LocalSettings {
             source,
             bank_from,
             bank_posted_through,
+            unassigned_credits,
             has_collection_answer,
             set_off_exports,
             export_times,

@@ -57,6 +57,7 @@ struct Mill {
     document_limit: Option<usize>,
     /// The version for which the planners write. The log takes every document, as after the peer's upgrade.
     ledger_version: u16,
+    unassigned_credits: BTreeMap<String, UnassignedCredit>,
 }
 
 impl LogReader for Mill {
@@ -72,10 +73,11 @@ impl LogReader for Mill {
 
 impl Mill {
     fn new() -> Self {
-        let (source, bank_from, bank_posted_through) = Default::default();
+        let (source, bank_from, bank_posted_through, unassigned_credits) = Default::default();
         let firm = FirmView { source, bank_from, bank_posted_through, currency: "EUR".into(), today: parse_day("15") };
         let logs = [1, 2].map(|id| Log { replay: Replay::new(TrustlineId([id; 16])), numbers: BTreeMap::new() });
-        let mill = Self { firm, logs: RefCell::new(logs.into()), document_limit: None, ledger_version: 7 };
+        let mill =
+            Self { firm, logs: RefCell::new(logs.into()), document_limit: None, ledger_version: 7, unassigned_credits };
         for (index, side) in [0, 1].into_iter().flat_map(|index| Side::ALL.map(|side| (index, side))) {
             let profile = Profile { name: "Firm".into(), currency: "EUR".into(), ..Profile::default() };
             let body = DocumentBody::build_opening(profile, build_terms(None));
@@ -152,7 +154,9 @@ impl Mill {
         let options = StatementOptions { posted_through, first_day, ..StatementOptions::default() };
         let statements = files.split(" + ").map(parse_file).collect();
         let plan = plan_statements(&self.firm, self.list_views(), self, statements, &options);
-        let StatementPlan { documents, attestations, .. } = plan.map_err(|error| error.to_string())?;
+        let StatementPlan { documents, attestations, unassigned_credits, .. } =
+            plan.map_err(|error| error.to_string())?;
+        self.unassigned_credits.extend(unassigned_credits);
         let documents = documents.into_iter().map(|planned| (planned.link, planned.document)).chain(attestations);
         let mut documents = documents.take(self.document_limit.take().unwrap_or(usize::MAX));
         documents.try_for_each(|(link, document)| self.issue_document(link.get_index(), OWN_SIDE, document))
@@ -298,7 +302,14 @@ impl Mill {
             }
             _ => panic!("unknown step {step:?}"),
         };
-        self.issue_document(index, issuer, Document { number: number.replace('_', " "), body })
+        let document = Document { number: number.replace('_', " "), body };
+        let has_document = |kind, number: &str| {
+            self.logs.borrow()[index].numbers.contains_key(&DocumentKey { issuer, kind, number: number.into() })
+        };
+        let (account, today) = ((self.list_views()[index].id, self.firm.source), self.get_time().get_date());
+        let credits = WaitingCredits::new(self.unassigned_credits.clone());
+        let questions = credits.list_questions(account, &document, today, has_document);
+        questions.into_iter().chain([document]).try_for_each(|document| self.issue_document(index, issuer, document))
     }
 
     /// Returns `balance/clearable` of each used trustline, signed as a balance, and then the amounts that need a decision.

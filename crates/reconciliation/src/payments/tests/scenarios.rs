@@ -39,6 +39,35 @@ fn books_each_whole_day_once() {
 
 #[test]
 #[rustfmt::skip]
+fn keeps_equal_credits_of_two_bank_accounts_apart() {
+    let [first, second, short] = ["DE89370400440532013000", "DE02120300000000202051", "532013000"]
+        .map(|account| format!("Date,Own account,Name,Amount,Text\n2027-01-06,{account},Corner Bakery,200,A"));
+    assert_scenarios(BANK, &[
+        ("one import", &format!("import 6: {first} + {second}; import 6: {second} + {first}"), "900/900"),
+        ("second account comes late", &format!("import 6: {first}; import 6: {second}; import 6: {second}"), "1100/900 ?200"),
+        ("first account is not attested", &format!("import: {first}; import 6: {second}"), "1100/900 ?200"),
+        ("one account, another text", &format!("import 6: {first}; import 6: {first}B"), "1100/1100"),
+        ("a file without accounts", &format!("import 6: {first}; import 6: 6,Corner Bakery,200,A"), "1100/1100"),
+        ("a number may be that of the IBAN", &format!("import 6: {first} + {short}"), "1100/900 ?200"),
+        ("a late number", &format!("import 6: {first}; import 6: {short}"), "1100/900 ?200"),
+        ("other invoices", "import 6: 6,Corner Bakery,200,INV-1041; import 6: 6,Corner Bakery,200,INV-1042", "1100/900 ?200"),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn asks_about_a_skipped_credit_before_the_invoice_that_it_names() {
+    assert_scenarios("invoice INV-1041 1000; import: 6,Holding,300,INV-2001 INV-2002", &[
+        ("question", "invoice INV-2001 400", "1400/1100 ?300"),
+        ("recorded", "invoice INV-2001 400; record; import: 6,Holding,300,INV-2001 INV-2002", "1100/1100"),
+        ("imported again", "invoice INV-2001 400; import: 6,Holding,300,INV-2001 INV-2002", "1400/1100 ?300"),
+        ("two invoices", "invoice INV-2001 100; invoice INV-2002 200", "1300/1000 ?300"),
+        ("another invoice", "invoice INV-2003 400", "1400/1400"),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
 fn asks_about_a_row_that_proves_no_payment() {
     let cancelled = "Date,Name,Amount,Text,Status\n2027-01-06,Corner Bakery,200,A,Cancelled";
     assert_scenarios(BANK, &[
@@ -48,6 +77,7 @@ fn asks_about_a_row_that_proves_no_payment() {
         ("partial recording", "import 6: 6,Holding,550,INV-1041; record 200", "1100/750 ?350"),
         ("excessive recording", "import 6: 6,Holding,550,INV-1041; record 600 fails exceeds", "1300/750 ?550"),
         ("670: its invoice follows", "import 6: 6,Holding,120,INV-7; invoice INV-7 120; import 6: 6,Holding,120,INV-7; record", "1300/1300"),
+        ("its invoice follows, and no import", "import 6: 6,Holding,120,INV-7; invoice INV-7 120", "1420/1180 ?120"),
         ("truncated name", "invoice M-1 90 @2; import 6: 6,MUELLER BAECKEREI,90,Flour", "1300/1300 90/0 ?90"),
         ("transliterated-payer", "import 6: 6,BAECKEREI MUELLER,90,Mehl", "1300/1300 -90/0"),
         ("memo-row", "import 7: Date,Name,Amount,Text,Type\n2027-01-06,Corner Bakery,200,A,Authorization\n2027-01-07,Corner Bakery,200,A,Payment\n2027-01-07,Bank,-5,A,Fee; dismiss", "1100/1100"),
