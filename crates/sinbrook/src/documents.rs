@@ -233,7 +233,9 @@ fn withdraw_document(peer: &PeerArguments, number: &str, is_forced: bool) -> any
     let holders = Vec::from_iter(recovery["holders"].as_array().into_iter().flatten());
     let (count, total) = (holders.iter().filter(|holder| holder["current"] == true).count(), holders.len());
     let note = (total > 0 && 2 * count <= total).then(|| {
-        format!("\n{count} of the {total} holders of the recovery record have this so far, so an old disk could undo it.")
+        format!(
+            "\n{count} of the {total} holders of the recovery record have this so far, so an old disk could undo it."
+        )
     });
     peer.action.print_result(&json!({}), &format!("{text}{}", note.unwrap_or_default()))
 }

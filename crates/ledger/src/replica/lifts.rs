@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::follower::Proposal;
-use super::precedence::Restriction;
+use super::restriction::Restriction;
 use super::{Clocks, Replica};
 use crate::{
     Amount, Applied, Debts, Direction, Effects, Entry, LedgerEffect, LiftId, Operation, Outcome, Reservation,

@@ -22,6 +22,7 @@ mod past_approvals;
 mod pending;
 mod precedence;
 mod refusals;
+mod restriction;
 mod rollback;
 mod sending;
 mod sequencer;

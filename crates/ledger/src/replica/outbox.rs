@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::precedence::Restriction;
+use super::restriction::Restriction;
 use crate::{Document, DocumentKind, OutboxRecord, Rejection, RequestId, Time};
 
 #[derive(Debug)]

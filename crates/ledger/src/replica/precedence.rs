@@ -11,9 +11,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::outbox::PendingDocument;
-use super::statements::{is_attestation, is_booking};
+use super::restriction::Restriction;
 use super::{Phase, Replica};
-use crate::{Document, DocumentBody, Effects, LedgerEffect, LedgerMessage, Setting, Side, Sides};
+use crate::{Effects, LedgerEffect, LedgerMessage, Side, Sides};
 
 /// What one end has queued that the other end's entries must follow.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,45 +35,6 @@ pub(super) struct PrecedenceExchange {
     pub has_version: bool,
     /// The follower's [`LedgerMessage::Hello`] waits for that, because the sequencer may append as soon as it has it.
     is_hello_delayed: bool,
-}
-
-/// What a pending document restricts. The outbox indexes it, so that no check scans the invoices.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Restriction {
-    Hold,
-    TermsChange,
-    /// An invoice, a credit note or a payment that has been blocked.
-    BlockedBooking,
-    /// An [attestation](super::statements) that has been blocked.
-    BlockedAttestation,
-}
-
-impl Restriction {
-    pub const ALL: [Self; 4] = [Self::Hold, Self::TermsChange, Self::BlockedBooking, Self::BlockedAttestation];
-
-    pub fn applies_to(self, document: &Document, is_blocked: bool) -> bool {
-        match self {
-            Self::Hold => {
-                document.get_restricted_debtor(Side::Sequencer).is_some()
-                    || document.body == DocumentBody::Finalize
-                    || document.get_settings().iter().any(restricts_set_offs)
-            }
-            Self::TermsChange => {
-                document.body == DocumentBody::Close
-                    || document.get_settings().iter().any(|setting| !setting.is_open_or_profile())
-            }
-            Self::BlockedBooking => is_blocked && is_booking(document),
-            Self::BlockedAttestation => is_blocked && is_attestation(document),
-        }
-    }
-}
-
-fn restricts_set_offs(setting: &Setting) -> bool {
-    use Setting::{AfterDueDate, Corrections, DelayHours, PaymentRun, SetOffEnabled};
-    matches!(
-        setting,
-        SetOffEnabled(false) | AfterDueDate(true) | DelayHours(1..) | Corrections(false) | PaymentRun(false)
-    )
 }
 
 impl PendingDocument {

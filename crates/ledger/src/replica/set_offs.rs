@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::follower::Proposal;
-use super::precedence::Restriction;
+use super::restriction::Restriction;
 use super::{Clocks, Replica};
 use crate::{Effects, Operation, Side, Time};
 

@@ -3,21 +3,9 @@
 //! An *attestation* states that the documents before it are complete, or changes how later ones are read. So unlike other
 //! documents it passes no blocked booking, and no document of its source passes it.
 
-use super::precedence::Restriction;
+use super::restriction::{Restriction, is_attestation, is_booking};
 use super::{Replica, SET_OFF_VERSION};
-use crate::{Document, DocumentBody, DocumentKind, Effects};
-
-pub(super) fn is_attestation(document: &Document) -> bool {
-    matches!(
-        document.body,
-        DocumentBody::Statement(_) | DocumentBody::Source { .. } | DocumentBody::PostedThrough { .. }
-    )
-}
-
-/// Returns whether `document` changes the balance, and so may be blocked by reservations.
-pub(super) fn is_booking(document: &Document) -> bool {
-    matches!(document.get_kind(), DocumentKind::Invoice | DocumentKind::CreditNote | DocumentKind::Payment)
-}
+use crate::{Document, DocumentKind, Effects};
 
 /// Returns what the numbers of the parts of a statement have in common, if `document` is one.
 fn find_statement_id(document: &Document) -> Option<&str> {

@@ -14,7 +14,7 @@ use sinbrook_protocol::ledger::{
 use sinbrook_protocol::{Amount, Time};
 use sinbrook_reports::ReportError;
 
-use super::identity::SavedDocument;
+use super::saved::SavedDocument;
 use crate::payments::{Account, AccountLog, AccountView, LogReader, build_posted_through};
 
 /// The number of buffered rows at which they move to the table, where an insertion takes logarithmic time.

@@ -3,15 +3,14 @@
 use std::collections::{HashMap, HashSet};
 
 use jiff::civil::Date;
-use sinbrook_formats::calendar::to_civil_date;
 use sinbrook_formats::import::dates::is_date;
 use sinbrook_formats::import::vocabulary::VOCABULARY;
 use sinbrook_formats::import::{ImportItem, ItemKind, RowError};
 use sinbrook_formats::numbers::{append_year, get_number_key, remove_year};
-use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{DocumentBody, DocumentRecord, Side};
+use sinbrook_protocol::ledger::Side;
 
 use super::draft::AccountDraft;
+use super::saved::SavedDocument;
 use super::{Planner, Row};
 
 /// Two dates that are closer may be one document's, corrected across the new year.
@@ -20,34 +19,6 @@ const MIN_REUSE_DAYS: i32 = 90;
 const SPREADSHEET_DIGIT_COUNT: usize = 15;
 /// The most documents with which a row is compared. They are the latest.
 const MAX_CANDIDATE_COUNT: usize = 100;
-
-/// An invoice or a credit note that is saved, queued or planned.
-#[derive(Clone, Debug)]
-pub(super) struct SavedDocument {
-    pub number: String,
-    pub sequence: u64,
-    pub amount: Amount,
-    pub issue_date: Option<Date>,
-    booking_date: Date,
-    /// It was posted at its open amount, from a complete export.
-    pub is_listed: bool,
-    /// It was posted with an exclusion.
-    pub has_exclusion: bool,
-}
-
-impl From<DocumentRecord> for SavedDocument {
-    fn from(DocumentRecord { sequence, booked_at, document, .. }: DocumentRecord) -> Self {
-        Self {
-            sequence,
-            amount: document.get_amount().unwrap_or_default(),
-            issue_date: document.get_date().map(to_civil_date),
-            booking_date: to_civil_date(booked_at.get_date()),
-            is_listed: matches!(document.body, DocumentBody::ImportedInvoice { is_listed: true, .. }),
-            has_exclusion: matches!(document.body, DocumentBody::ImportedInvoice { exclusion: Some(_), .. }),
-            number: document.number,
-        }
-    }
-}
 
 impl SavedDocument {
     pub fn has_amount_of(&self, item: &ImportItem) -> bool {

@@ -15,9 +15,10 @@ use sinbrook_protocol::ledger::{
 use sinbrook_reports::notices::format_notice_number;
 
 use super::draft::AccountDraft;
-use super::identity::{DocumentMatch, NumberIndex, SavedDocument};
+use super::identity::{DocumentMatch, NumberIndex};
 use super::moved::MovedInvoices;
 use super::report::{ImportPlan, RowEffect, RowResult};
+use super::saved::SavedDocument;
 use super::{COVERED_REASON, Planner, Row, convert_result};
 use crate::payments::CAP_PREFIX;
 

@@ -14,6 +14,7 @@ mod lists;
 mod moved;
 mod options;
 mod report;
+mod saved;
 mod statement;
 #[cfg(test)]
 mod tests;

@@ -8,8 +8,8 @@ use sinbrook_protocol::LinkId;
 use sinbrook_protocol::ledger::{DocumentKind, Source};
 
 use super::counterparties::LinkResult;
-use super::identity::SavedDocument;
 use super::report::ImportPlan;
+use super::saved::SavedDocument;
 use super::{Planner, Row};
 
 /// A number that this many trustlines have is counted for each customer, and identifies no invoice.

@@ -13,10 +13,11 @@ use sinbrook_protocol::{Amount, Digest};
 
 use super::counterparties::LinkResult;
 use super::draft::AccountDraft;
-use super::identity::{DocumentMatch, SavedDocument};
+use super::identity::DocumentMatch;
 use super::lists::AccountRows;
 use super::moved::MovedInvoices;
 use super::report::{ImportPlan, RowEffect, RowResult};
+use super::saved::SavedDocument;
 use super::{Planner, Row};
 
 /// What the files state about one account.

@@ -331,9 +331,10 @@ fn list_nearby_days(day: Date) -> impl Iterator<Item = Date> {
 fn take_similar_row(others: &mut Vec<(String, Vec<String>)>, number: &str, invoices: &[String]) -> Similarity {
     let mut best = (Similarity::Distinct, 0);
     for (index, (other_number, other_invoices)) in others.iter().enumerate().take(MAX_COMPARED_ROWS) {
-        let is_disjoint = !(invoices.is_empty() || other_invoices.is_empty())
-            && !invoices.iter().any(|invoice| other_invoices.contains(invoice));
-        let limit = if is_disjoint { Similarity::Doubtful } else { Similarity::Same };
+        let may_name_same = invoices.is_empty()
+            || other_invoices.is_empty()
+            || invoices.iter().any(|invoice| other_invoices.contains(invoice));
+        let limit = if may_name_same { Similarity::Same } else { Similarity::Doubtful };
         best = best.max((compare_accounts([number, other_number]).min(limit), index));
     }
     match best {
