@@ -137,7 +137,7 @@ fn admit_firm(
 ) -> anyhow::Result<Option<FirmStatus>> {
     let public_key = load_identity(&lock.staging_path)?.get_public_key();
     let settings =
-        FirmSettings { public_key, program, stopped: false, max_memory_mb: None, max_file_mb: None, invitation };
+        FirmSettings { public_key, program, stopped: false, max_memory_mb: None, max_disk_mb: None, invitation };
     write_firm(&lock.staging_path, &settings)?;
     rename_durably(&lock.staging_path, &directory.get_firm_path(id))?;
     // The firm exists, so the caller must get its secrets in any case.

@@ -15,6 +15,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use sinbrook_engine::listener::accept_connections;
 use sinbrook_platform::descriptors::{SocketKind, check_descriptor};
+use sinbrook_platform::sockets::get_client_network;
 use sinbrook_server::api::{ApiError, configure_api_stream};
 use sinbrook_server::hosted::HostMessage;
 use subtle::ConstantTimeEq;
@@ -26,10 +27,11 @@ use tokio_rustls::server::TlsStream;
 
 use crate::acme::CHALLENGE_PROTOCOL;
 use crate::certificates::Certificates;
+use crate::handshake_limiter::{HandshakeLimiter, Source};
 use crate::metrics::collect_metrics;
 use crate::supervisor::{Firm, Supervisor};
 
-const MAX_HANDSHAKES: usize = 2048;
+const MAX_HANDSHAKES: usize = 8192;
 /// It includes the wait for the certificate of a new firm.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Bounds a connection that the host answers itself.
@@ -40,9 +42,10 @@ const MAX_SHARED_CONNECTIONS: usize = 4096;
 const GUARANTEED_FIRM_CONNECTIONS: usize = 8;
 
 /// Serves the HTTPS address.
-pub struct Gateway {
+pub(crate) struct Gateway {
     pub supervisor: Arc<Supervisor>,
     pub certificates: Arc<Certificates>,
+    pub handshake_limiter: HandshakeLimiter,
     /// Has one further reference for each connection of a firm.
     pub connection_counter: Arc<()>,
 }
@@ -55,6 +58,7 @@ impl Gateway {
     }
 
     async fn admit_client(self: Arc<Self>, socket: TcpStream) -> io::Result<()> {
+        self.handshake_limiter.wait_for_turn(Source::Address(get_client_network(socket.peer_addr()?.ip()))).await?;
         configure_api_stream(&socket)?;
         let Some((stream, firm)) = timeout(HANDSHAKE_TIMEOUT, self.accept_tls(socket)).await?? else { return Ok(()) };
         let refusal = match firm.map(|firm| self.connect_firm(&firm, stream.get_ref().0)) {
@@ -86,6 +90,7 @@ impl Gateway {
         }
         let id = name.strip_suffix(domain).and_then(|prefix| prefix.strip_suffix('.'));
         let firm = id.and_then(|id| self.supervisor.firms.borrow().get(id).cloned());
+        self.handshake_limiter.wait_for_turn(Source::Firm(firm.as_ref().map(|firm| firm.id.clone()))).await?;
         let config = self.certificates.wait_for_config(if firm.is_some() { &name } else { domain }).await;
         Ok(Some((handshake.into_stream(config).await?, firm)))
     }

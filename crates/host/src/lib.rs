@@ -9,6 +9,7 @@ mod certificates;
 pub mod control;
 pub mod directory;
 pub mod firms;
+mod handshake_limiter;
 mod https;
 mod metrics;
 mod process;

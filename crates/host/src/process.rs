@@ -43,6 +43,9 @@ pub fn run_host(directory: HostDirectory) -> anyhow::Result<()> {
         std::thread::sleep(RELEASE_POLL_INTERVAL);
     };
     raise_open_file_limit()?;
+    if !sinbrook_platform::sandbox::has_sandbox() {
+        tracing::warn!("the kernel lacks Landlock 2 (Linux 5.19), so the firms run without a sandbox");
+    }
     // Each port has its own thread, so that a flood of one delays neither the other nor a restart.
     let build_runtime = |name| Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build();
     let runtime = Builder::new_current_thread().enable_all().build()?;
@@ -85,7 +88,12 @@ async fn serve_host(
     let serve_clients = async {
         let certificates = Arc::new(Certificates::default());
         https_runtime.spawn(follow_certificates(supervisor.clone(), certificates.clone()));
-        let gateway = Gateway { supervisor: supervisor.clone(), certificates, connection_counter: Arc::default() };
+        let gateway = Gateway {
+            supervisor: supervisor.clone(),
+            certificates,
+            handshake_limiter: Default::default(),
+            connection_counter: Arc::default(),
+        };
         https_runtime.spawn(Arc::new(gateway).accept_clients(https_listener));
         serve_commands(control_listener, supervisor.clone()).await;
     };

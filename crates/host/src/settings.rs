@@ -36,8 +36,9 @@ pub struct HostSettings {
     pub max_invited_firms: usize,
     /// The limit of each firm's data segment.
     pub max_memory_mb: u64,
-    /// The limit of each of a firm's files.
-    pub max_file_mb: u64,
+    /// The limit of the total size of each firm's files.
+    #[serde(alias = "max_file_mb")]
+    pub max_disk_mb: u64,
     /// Where the certificates come from.
     pub tls: CertificateSource,
 }
@@ -97,7 +98,8 @@ pub struct FirmSettings {
     /// Replaces the host's setting for this firm.
     pub max_memory_mb: Option<u64>,
     /// Replaces the host's setting for this firm.
-    pub max_file_mb: Option<u64>,
+    #[serde(alias = "max_file_mb")]
+    pub max_disk_mb: Option<u64>,
     /// Present if an invitation has created the firm.
     pub invitation: Option<InvitationRecord>,
 }

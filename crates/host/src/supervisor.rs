@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::net::Ipv4Addr;
+use std::ops::ControlFlow;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use sinbrook_platform::hosting::{Channel, terminate_process};
 use sinbrook_protocol::PublicKey;
 use sinbrook_server::hosted::{ConnectResult, FirmMessage, HOSTING_VARIABLE, HostMessage, Hosting};
@@ -34,6 +35,9 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(200);
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(250);
 /// A process that has run for this long also resets the delay.
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(60);
+const QUOTA_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// A firm that is paused during a hash keeps its permit no longer than this. A hash takes about 0.1 s.
+const HASH_PERMIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node drains its lifts for up to 10 s.
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -45,6 +49,8 @@ pub(crate) struct Supervisor {
     /// Each firm by its first key.
     firms_by_key: Mutex<BTreeMap<PublicKey, Arc<Firm>>>,
     start_permits: Semaphore,
+    /// Keeps the sign-ins of strangers at all firms to half of the cores.
+    hash_permits: Arc<Semaphore>,
     stop_signal: CancellationToken,
 }
 
@@ -93,6 +99,7 @@ impl Supervisor {
             firms: watch::Sender::default(),
             firms_by_key: Mutex::default(),
             start_permits: Semaphore::new(STARTS_PER_CORE * core_count),
+            hash_permits: Semaphore::new(core_count.div_ceil(2)).into(),
             stop_signal: CancellationToken::new(),
         })
     }
@@ -166,13 +173,15 @@ impl Supervisor {
         if settings.stopped {
             return Ok(());
         }
+        let max_disk_mb = settings.max_disk_mb.unwrap_or(host_settings.max_disk_mb);
+        self.check_quota(firm, max_disk_mb)?;
         let hosting = Hosting {
             data_directory: self.directory.get_firm_path(&firm.id),
             public_url: host_settings.format_url(Some(&firm.id)),
             advertised_address: host_settings.advertised_address.clone(),
             log_level: LevelFilter::current().to_string(),
             max_memory_bytes: settings.max_memory_mb.unwrap_or(host_settings.max_memory_mb).saturating_mul(1 << 20),
-            max_file_bytes: settings.max_file_mb.unwrap_or(host_settings.max_file_mb).saturating_mul(1 << 20),
+            max_file_bytes: max_disk_mb.saturating_mul(1 << 20),
         };
         let (channel, firm_end) = Channel::create_pair().map(|(channel, firm_end)| (Arc::new(channel), firm_end))?;
         let mut child = self.spawn_process(&settings.program, &hosting, firm_end)?;
@@ -189,20 +198,35 @@ impl Supervisor {
             tokio::join!(release_permit, self.answer_messages(firm, &channel));
             std::future::pending().await
         };
-        let exit_status = tokio::select! {
-            exit_status = child.wait() => Some(exit_status),
-            () = stop_signal.cancelled() => None,
+        let watch_quota = async {
+            loop {
+                sleep(QUOTA_CHECK_INTERVAL).await;
+                self.check_quota(firm, max_disk_mb)?;
+            }
+        };
+        let end = tokio::select! {
+            exit_status = child.wait() => ControlFlow::Continue(exit_status),
+            () = stop_signal.cancelled() => ControlFlow::Break(Ok(())),
+            error = watch_quota => ControlFlow::Break(error),
             never = serve_firm => never,
         };
         *lock_mutex(&firm.channel) = Weak::new();
-        let Some(exit_status) = exit_status else {
-            child.id().into_iter().for_each(terminate_process);
-            if timeout(STOP_TIMEOUT, child.wait()).await.is_err() {
-                child.kill().await.ok();
+        match end {
+            ControlFlow::Continue(exit_status) => bail!("the process ended with {}{}", exit_status?, log_task.await?),
+            ControlFlow::Break(result) => {
+                child.id().into_iter().for_each(terminate_process);
+                if timeout(STOP_TIMEOUT, child.wait()).await.is_err() {
+                    child.kill().await.ok();
+                }
+                result
             }
-            return Ok(());
-        };
-        bail!("the process ended with {}{}", exit_status?, log_task.await?)
+        }
+    }
+
+    fn check_quota(&self, firm: &Firm, max_disk_mb: u64) -> anyhow::Result<()> {
+        let disk_mb = self.directory.measure_disk_bytes(&firm.id).div_ceil(1 << 20);
+        ensure!(disk_mb <= max_disk_mb, "its files take {disk_mb} MB, which exceeds its max_disk_mb of {max_disk_mb}");
+        Ok(())
     }
 
     fn spawn_process(
@@ -211,6 +235,8 @@ impl Supervisor {
         hosting: &Hosting,
         channel: OwnedFd,
     ) -> anyhow::Result<tokio::process::Child> {
+        // The firm can write the file that names its program.
+        ensure!(!program.contains('/'), "program {program:?} must be the name of a file in programs");
         let path = self.directory.get_program_path(program);
         let mut command = Command::new(&path);
         // The arguments only name the firm in the list of processes.
@@ -244,6 +270,9 @@ impl Supervisor {
                         Channel::new(reply_socket)?.send_message(&result, None)
                     });
                 }
+                (FirmMessage::AcquireHashPermit, Some(socket)) => {
+                    tokio::spawn(lend_permit(self.hash_permits.clone(), socket));
+                }
                 (_, None) => {}
             }
         }
@@ -257,6 +286,17 @@ impl Supervisor {
             _ => ConnectResult::Unavailable,
         }
     }
+}
+
+/// Writes a byte to `socket` once one of `permits` is free, and holds that until the other end closes.
+async fn lend_permit(permits: Arc<Semaphore>, socket: OwnedFd) -> anyhow::Result<()> {
+    let stream = UnixStream::from(socket);
+    stream.set_nonblocking(true)?;
+    let mut stream = tokio::net::UnixStream::from_std(stream)?;
+    let _permit = permits.acquire().await?;
+    stream.write_u8(0).await?;
+    timeout(HASH_PERMIT_TIMEOUT, stream.read_u8()).await.ok();
+    Ok(())
 }
 
 /// Copies the log of the firm `id` to that of the host, and returns its last error.

@@ -91,16 +91,6 @@ pub fn limit_own_process(max_memory_bytes: u64, max_file_bytes: u64) -> io::Resu
     Ok(nice(FIRM_NICE_LEVELS).map(drop)?)
 }
 
-/// Returns the free pages of the heap to the kernel. The GNU allocator by itself keeps those below a used one.
-pub fn release_free_memory() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    #[expect(unsafe_code, reason = "only the C library has this function")]
-    // SAFETY: It takes no pointer, and locks each arena.
-    unsafe {
-        libc::malloc_trim(0);
-    }
-}
-
 /// Sends SIGTERM to the child process `id`, whose exit must not have been collected yet.
 pub fn terminate_process(id: u32) {
     Pid::from_raw(id as i32).map(|id| kill_process(id, Signal::TERM));

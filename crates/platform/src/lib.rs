@@ -9,6 +9,8 @@ pub mod hosting;
 pub mod memory;
 pub mod process;
 pub mod random;
+#[cfg(target_os = "linux")]
+pub mod sandbox;
 pub mod scheduling;
 #[cfg(windows)]
 pub mod service;

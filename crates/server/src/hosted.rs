@@ -17,8 +17,11 @@ use serde::{Deserialize, Serialize};
 use sinbrook_engine::peer::{Endpoint, HostConnector};
 use sinbrook_platform::descriptors::{SocketKind, check_descriptor};
 #[cfg(unix)]
-use sinbrook_platform::hosting::{Channel, release_free_memory};
+use sinbrook_platform::hosting::Channel;
+#[cfg(unix)]
+use sinbrook_platform::memory::release_free_pages;
 use sinbrook_protocol::PublicKey;
+use sinbrook_service::logins::HashLimiter;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 #[cfg(windows)]
@@ -80,6 +83,9 @@ pub enum FirmMessage {
         /// The new firm's name.
         name: String,
     },
+    /// It wants to hash a stranger's password. The message carries one end of a stream, on which the host writes a byte
+    /// when the firm may start. The firm closes the stream when it has finished.
+    AcquireHashPermit,
 }
 
 /// The first byte on the stream of [`FirmMessage::Connect`].
@@ -112,6 +118,10 @@ impl HostChannel {
 
     pub async fn create_firm(&self, _: String, _: String) -> Result<String, String> {
         Err("only Linux can host firms".into())
+    }
+
+    pub(crate) fn build_hash_limiter(&self) -> HashLimiter {
+        Box::new(|| Box::pin(async { Box::new(()) as _ }))
     }
 
     pub(crate) async fn accept_connections(self, _: Arc<Endpoint>, _: mpsc::Sender<PassedClient>) {}
@@ -158,13 +168,25 @@ impl HostChannel {
         request_firm.await.unwrap_or_else(|| Err("the host has not answered; try again".into()))
     }
 
+    /// Returns a limiter that waits for the host's permit. An earlier release of the host closes the stream at once.
+    pub(crate) fn build_hash_limiter(&self) -> HashLimiter {
+        let acquire_permit = |channel: Arc<Channel>| async move {
+            let (mut stream, host_end) = UnixStream::pair().ok()?;
+            channel.send_message(&FirmMessage::AcquireHashPermit, Some(host_end.as_fd())).ok()?;
+            drop(host_end);
+            stream.read_u8().await.ok().map(|_| stream)
+        };
+        let channel = self.channel.clone();
+        Box::new(move || acquire_permit(channel.clone()).map(|stream| Box::new(stream) as _).boxed())
+    }
+
     /// Gives the passed connections of peers to `endpoint`, and those of clients to `clients`.
     pub(crate) async fn accept_connections(self, endpoint: Arc<Endpoint>, clients: mpsc::Sender<PassedClient>) {
         let (peers, peer_receiver) = mpsc::channel(MAX_WAITING_CONNECTIONS);
         tokio::spawn(endpoint.accept_passed_peers(peer_receiver));
         tokio::spawn(async {
             loop {
-                release_free_memory();
+                release_free_pages();
                 tokio::time::sleep(MEMORY_RELEASE_INTERVAL).await;
             }
         });

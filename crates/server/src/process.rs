@@ -23,8 +23,10 @@ use sinbrook_protocol::{Node, Signer};
 use sinbrook_service::Service;
 use sinbrook_service::recovery::build_recovery_options;
 use sinbrook_sqlite::temporary_files::set_temporary_directory;
+use sinbrook_store::DirectoryError;
 use sinbrook_store::config::{Config, ConfigError, IDENTITY_FILE_NAME, load_identity};
 use sinbrook_store::database::{Store, StoreError, check_conversion, is_ledger_owner, lock_directory};
+use sinbrook_store::duplicate_marker::{check_duplicate_marker, write_duplicate_marker};
 use sinbrook_store::local_settings::LocalSettings;
 use sinbrook_store::peer_list::PeerList;
 use tokio::net::TcpListener;
@@ -72,6 +74,9 @@ pub enum RunError {
     /// The ledger cannot be opened.
     #[error(transparent)]
     Store(#[from] StoreError),
+    /// The directory is a copy that must stay stopped.
+    #[error(transparent)]
+    Directory(#[from] DirectoryError),
     /// The engine failed.
     #[error(transparent)]
     Engine(#[from] EngineError),
@@ -97,9 +102,11 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<(), RunErr
     if options.is_supervised || options.hosting.is_some() {
         sinbrook_platform::process::bind_to_parent()?;
     }
-    #[cfg(unix)]
+    #[cfg(target_os = "linux")]
     if let Some(hosting) = &options.hosting {
         sinbrook_platform::hosting::limit_own_process(hosting.max_memory_bytes, hosting.max_file_bytes)?;
+        let ledger_path = data_directory.join(sinbrook_store::database::LEDGER_FILE_NAME);
+        sinbrook_platform::sandbox::enter_sandbox(data_directory, &ledger_path)?;
         ThreadPriority::disable_boosts();
     }
     // The lock precedes every read that counts, and lasts across restarts.
@@ -136,6 +143,7 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: &RunOp
     let (stop_signal, exit_signal) = (watch_stop_signals()?, watch_stop_signals()?);
     handle_file_size_signal()?;
     let (config, identity) = (Config::load(data_directory)?, load_identity(data_directory)?);
+    check_duplicate_marker(data_directory)?;
     if is_ledger_owner(data_directory, identity.get_public_key())? == Some(false) {
         return Err(RunError::OtherOwner);
     }
@@ -185,7 +193,7 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: &RunOp
     };
     let endpoint = Arc::new(Endpoint::new(&identity, handle.clone(), invitations, config.relay.then(Relay::default)));
     tracing::info!(name = config.name, %public_key, api_url = config.get_api_url(), "the node is running");
-    let service = Service::start(config, data_directory, identity, endpoint.clone(), recovery_events).await;
+    let service = Service::start(config, data_directory, identity.clone(), endpoint.clone(), recovery_events).await;
     let mut state = AppState::new(service.clone());
     tokio::spawn(endpoint.clone().dial_own_addresses());
     tokio::spawn(peer::run_dialer(dial_requests, endpoint.clone()));
@@ -199,6 +207,7 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: &RunOp
     let (client_sender, passed_clients) = create_client_queue();
     state.host = options.hosting.as_ref().map(|hosting| HostChannel::open(hosting, &endpoint)).transpose()?;
     if let Some(host) = state.host.clone() {
+        service.set_hash_limiter(host.build_hash_limiter());
         tokio::spawn(host.accept_connections(endpoint.clone(), client_sender));
     }
     let stop_or_restart = select(Box::pin(stop_signal), Box::pin(service.wait_for_restart()));
@@ -217,7 +226,13 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: &RunOp
         drain.await.ok();
         handle.shut_down().await;
     });
-    engine_result.await.map_err(|_| io::Error::other("the engine thread panicked"))??;
+    let result = engine_result.await.map_err(|_| io::Error::other("the engine thread panicked"))?;
+    if matches!(result, Err(EngineError::Duplicate))
+        && let Err(error) = write_duplicate_marker(data_directory, &identity)
+    {
+        tracing::warn!("this copy can start again, because its marker cannot be written: {error}");
+    }
+    result?;
     tracing::info!("the node has stopped");
     Ok(exit_signal.now_or_never().is_none())
 }

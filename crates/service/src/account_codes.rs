@@ -170,6 +170,11 @@ impl Service {
             Ok(Receipt { state: SaveState::Saved, effect, .. }) => {
                 AccountResult { result: AccountOutcome::Saved, is_repeat: effect != RequestEffect::New, ..preview }
             }
+            // After a start, only the peer can tell whether this disk lacks a later change of the terms.
+            Ok(_) if preview.is_repeat => {
+                let message = "These are the terms at this end. They are sent again when the other firm is back.";
+                AccountResult { result: AccountOutcome::Queued, message: Some(message.into()), ..preview }
+            }
             Ok(_) => AccountResult { result: AccountOutcome::Queued, ..preview },
             Err(error) => preview.with_error(error),
         };

@@ -223,7 +223,7 @@ fn build_settings(arguments: &InitArguments) -> anyhow::Result<HostSettings> {
         max_firms: 1000,
         max_invited_firms: 20,
         max_memory_mb: 1024,
-        max_file_mb: 4096,
+        max_disk_mb: 4096,
         tls,
     })
 }

@@ -152,6 +152,7 @@ fn parse_arguments() -> Arguments {
 }
 
 fn main() -> ExitCode {
+    sinbrook_platform::sockets::configure_resolver();
     // A hosted firm does not build the parser of all commands, which takes 0.8 MB.
     let result = match std::env::var(sinbrook_server::hosted::HOSTING_VARIABLE) {
         Ok(hosting_json) => run::run_hosted_firm(&hosting_json),

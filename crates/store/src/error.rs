@@ -25,6 +25,13 @@ pub enum DirectoryError {
     /// The transfers cannot be read or written.
     #[error(transparent)]
     Transfers(#[from] TransferStoreError),
+    /// The directory has this [marker](crate::duplicate_marker).
+    #[error(
+        "another node has run with this firm's key, so this copy stays stopped; to continue with it, stop the other \
+         one for good and delete {}, or replace the key if that one is not yours",
+        .0.display()
+    )]
+    Duplicate(PathBuf),
     /// The backup cannot be written.
     #[error("cannot write the backup: {0}")]
     Write(#[from] rusqlite::Error),

@@ -5,6 +5,7 @@ pub mod backup;
 pub mod clearing;
 pub mod config;
 pub mod database;
+pub mod duplicate_marker;
 mod error;
 pub mod initialization;
 pub mod local_settings;

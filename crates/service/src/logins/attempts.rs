@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
+use sinbrook_platform::sockets::get_client_network;
 use sinbrook_protocol::Digest;
 
 /// How long a failure counts.
 const ATTEMPT_INTERVAL: Duration = Duration::from_mins(1);
-const IPV6_NETWORK_MASK: u128 = u128::MAX << 64;
 
 /// What failed attempts are counted for.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,10 +23,7 @@ pub(super) enum Counter {
 
 impl Counter {
     pub fn from_address(address: IpAddr) -> Self {
-        Self::Address(match address.to_canonical() {
-            IpAddr::V6(address) => IpAddr::V6((address.to_bits() & IPV6_NETWORK_MASK).into()),
-            address => address,
-        })
+        Self::Address(get_client_network(address))
     }
 
     fn get_limit(&self) -> u32 {

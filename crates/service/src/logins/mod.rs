@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 pub use management::{IssuedLogin, LoginItem, LoginRequest, LoginState, create_owner_link};
-pub use passwords::{PasswordChange, Session, SetupRequest, SignInRequest};
+pub use passwords::{HashLimiter, PasswordChange, Session, SetupRequest, SignInRequest};
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::{Digest, Node, PublicKey, Signer, Time};
 use sinbrook_store::local_settings::{Credential, LocalSettings, Login, Role, Verifier};

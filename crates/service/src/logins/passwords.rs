@@ -1,7 +1,8 @@
 //! Signing in, and setting a password.
 
 use std::net::IpAddr;
-use std::sync::{Arc, Mutex};
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Instant;
 
 use jiff::Timestamp;
@@ -75,8 +76,13 @@ pub struct Session {
     device_key: String,
 }
 
+/// Waits until this node may hash a stranger's password, and returns a permit that lasts until it is dropped.
+pub type HashLimiter = Box<dyn Fn() -> Pin<Box<dyn Future<Output = Box<dyn Send>> + Send>> + Send + Sync>;
+
 /// Computes one hash at a time, and counts the failures.
 pub(super) struct PasswordChecker {
+    /// Bounds the hashes of all firms of a host. With the mutex, this firm waits for one permit at a time.
+    shared_limiter: OnceLock<tokio::sync::Mutex<HashLimiter>>,
     turn: Arc<tokio::sync::Mutex<()>>,
     waiting_attempts: Semaphore,
     attempts: Arc<Mutex<Attempts>>,
@@ -84,7 +90,12 @@ pub(super) struct PasswordChecker {
 
 impl Default for PasswordChecker {
     fn default() -> Self {
-        Self { turn: Arc::default(), waiting_attempts: Semaphore::new(MAX_WAITING_ATTEMPTS), attempts: Arc::default() }
+        Self {
+            shared_limiter: OnceLock::new(),
+            turn: Arc::default(),
+            waiting_attempts: Semaphore::new(MAX_WAITING_ATTEMPTS),
+            attempts: Arc::default(),
+        }
     }
 }
 
@@ -120,8 +131,16 @@ impl PasswordChecker {
         let permit = (!is_known).then(|| self.waiting_attempts.try_acquire()).transpose();
         let _permit =
             permit.map_err(|_| ServiceError::new(ErrorCode::Overloaded, "too many sign-ins are waiting; try again"))?;
+        let shared_permit = match self.shared_limiter.get().filter(|_| !is_known) {
+            Some(limiter) => {
+                let limiter = limiter.lock().await;
+                Some(limiter().await)
+            }
+            None => None,
+        };
         let (input, hash, attempts) = (prehash_password(password), hash.map(String::from), self.attempts.clone());
         self.run_in_turn(move || {
+            let _shared_permit = shared_permit;
             check_attempts(&attempts, &counters)?;
             let result = match hash {
                 Some(hash) => bcrypt::verify(input, &hash),
@@ -138,6 +157,11 @@ impl PasswordChecker {
 }
 
 impl Service {
+    /// Makes each sign-in from an unknown browser wait for `limiter`.
+    pub fn set_hash_limiter(&self, limiter: HashLimiter) {
+        self.authenticator.passwords.shared_limiter.get_or_init(|| limiter.into());
+    }
+
     /// Starts a session for a client at `address`.
     pub async fn sign_in(&self, request: SignInRequest, address: IpAddr) -> Result<Session, ServiceError> {
         let (key, settings) = (get_login_key(&request.name), self.local_settings.get());

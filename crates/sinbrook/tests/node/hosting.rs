@@ -239,7 +239,7 @@ fn flood_and_full_quota_of_one_firm_harm_no_other() {
     drop(connections);
     wait_until("the mill answers", || host.send_request("mill.", "GET /health", "", "").0 == 200);
 
-    host.edit_setting("firms/mill/hosting.toml", "max_file_mb", json!(2));
+    host.edit_setting("firms/mill/hosting.toml", "max_disk_mb", json!(2));
     host.run_json(&["start", "mill"]);
     let mut saved_count = 0;
     wait_until("the quota is full", || {
@@ -251,7 +251,7 @@ fn flood_and_full_quota_of_one_firm_harm_no_other() {
         host.get_firm("mill")["failure_count"] != 0
     });
     assert_eq!((post_invoice("2"), &host.get_firm("farm")["failure_count"]), (201, &json!(0)));
-    host.edit_setting("firms/mill/hosting.toml", "max_file_mb", json!(100));
+    host.edit_setting("firms/mill/hosting.toml", "max_disk_mb", json!(100));
     host.run_json(&["start", "mill"]);
     assert!(wait_for_agreement(&mill, &bakery, mill_trustline).len() > saved_count);
 }
@@ -275,6 +275,10 @@ fn move_replaces_the_secrets_and_needs_no_wait_for_exports() {
         (&imported["signing_key"], imported["setup_link"].as_str().unwrap().split(['=', '&']).nth(1));
     let setup = json!({"setup_token": setup_token, "name": "Anna", "password": "rye and barley"}).to_string();
     assert_eq!(new_host.send_request("mill.", "POST /v1/setup", "", &setup).0, 200);
+    let sign_in = |password| json!({"name": "Anna", "password": password}).to_string();
+    for (password, expected_status) in [("wheat and oats", 401), ("rye and barley", 200)] {
+        assert_eq!(new_host.send_request("mill.", "POST /v1/session", "", &sign_in(password)).0, expected_status);
+    }
     assert!(new_host.run_failing(&["import", export_path.to_str().unwrap(), "--id", "copy"]).contains("as mill"));
     assert_eq!(new_host.send_request("mill.", "GET /v1/status", &mill.config.api_token, "").0, 401);
     let moved_mill = new_host.open_firm("mill");
@@ -292,6 +296,65 @@ fn move_replaces_the_secrets_and_needs_no_wait_for_exports() {
     });
     assert!(!export_past_days(&stolen_mill).status.success());
     assert_eq!(moved_mill.post_invoice(trustline, "2", "1").unwrap(), "saved");
+}
+
+#[test]
+fn backup_beside_its_original_does_not_take_over_when_that_stops() {
+    let (mut host, mut mill, mut bakery) = (TestHost::launch(), TestNode::launch("Mill"), TestNode::launch("Bakery"));
+    let trustline = connect_firms(&mill, &bakery);
+    mill.run_json(&["backup", host.root.path().join("mill.backup").to_str().unwrap()]);
+    host.phrase = mill.phrase.clone();
+    host.run_json(&["import", "mill.backup"]);
+    wait_until("the copy stops", || host.get_firm("mill")["failure_count"] != 0);
+
+    bakery.stop(Signal::TERM);
+    assert_eq!(mill.post_invoice(trustline, "1", "100").unwrap(), "queued");
+    mill.stop(Signal::TERM);
+    bakery.start();
+    host.start();
+    let copy = host.get_firm("mill");
+    assert!(copy["state"] != "running" && copy["last_error"].as_str().unwrap().contains("duplicate.txt"), "{copy}");
+    assert!(host.run_failing(&["export", "mill"]).contains("duplicate.txt"));
+    mill.start();
+    wait_until("the invoice is saved", || {
+        bakery.get_trustline(trustline).unwrap().totals.payable.to_string() == "100.00"
+    });
+
+    mill.stop(Signal::TERM);
+    fs::remove_file(host.directory.join("firms/mill/duplicate.txt")).unwrap();
+    host.run_json(&["start", "mill"]);
+    wait_for_agreement(&host.open_firm("mill"), &bakery, trustline);
+}
+
+#[test]
+fn quota_bounds_the_sum_of_the_files_of_a_firm() {
+    let host = TestHost::launch();
+    let mill = host.add_firm("Mill");
+    host.edit_setting("firms/mill/hosting.toml", "max_file_mb", json!(20));
+    host.run_json(&["start", "mill"]);
+    let paths = ["first", "second"].map(|name| mill.data_directory.join(name));
+    paths.iter().for_each(|path| File::create(path).unwrap().set_len(12 << 20).unwrap());
+    wait_until("the mill stops", || host.get_firm("mill")["last_error"].to_string().contains("max_disk_mb of 20"));
+    assert!(host.run_failing(&["start", "mill"]).contains("max_disk_mb of 20"));
+    fs::remove_file(&paths[0]).unwrap();
+    wait_until("the mill runs", || host.get_firm("mill")["state"] == "running");
+}
+
+#[test]
+fn firm_opens_its_linked_ledger_but_no_file_of_another_firm() {
+    let (host, other_disk) = (TestHost::launch(), tempfile::tempdir().unwrap());
+    let [mill, bakery] = ["Mill", "Bakery"].map(|name| host.add_firm(name));
+    let move_and_link = |file_name: &str, target: PathBuf| {
+        host.run_json(&["stop", "mill"]);
+        fs::rename(mill.data_directory.join(file_name), &target).unwrap();
+        std::os::unix::fs::symlink(target, mill.data_directory.join(file_name)).unwrap();
+    };
+    move_and_link("ledger.sqlite", other_disk.path().join("ledger.sqlite"));
+    host.run_json(&["start", "mill"]);
+    if sinbrook_platform::sandbox::has_sandbox() {
+        move_and_link("identity.key", bakery.data_directory.join("mill.key"));
+        assert!(host.run_failing(&["start", "mill"]).contains("Permission denied"));
+    }
 }
 
 #[test]

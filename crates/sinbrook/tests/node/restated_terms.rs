@@ -47,7 +47,8 @@ fn unchanged_accounts_file_changes_no_offline_customer_after_a_restart() {
     node.start();
     for _ in 0..2 {
         assert_eq!(import_opening_limit(&node, "true")["result"], "unchanged");
-        assert_eq!(import_opening_limit(&node, "false")["is_repeat"], true);
+        let result = import_opening_limit(&node, "false");
+        assert!(result["is_repeat"] == true && result["message"].to_string().contains("sent again"), "{result}");
     }
     assert_eq!(node.get_status().pending_count, 1);
 }

@@ -70,6 +70,10 @@ fn complete_backup(
     let _copy_lock = COPY_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
     let export_lock =
         (encryption == Encryption::ForMove).then(|| database::lock_directory(data_directory)).transpose()?;
+    if export_lock.is_some() {
+        // An export claims that its ledger lacks nothing.
+        crate::duplicate_marker::check_duplicate_marker(data_directory)?;
+    }
     let own_phrase = write_backup(data_directory, &file, export_lock.is_some())?;
     let phrase = if let Encryption::WithPhrase(phrase) = &encryption { phrase } else { &own_phrase };
     let needs_phrase = || match LocalSettings::load(data_directory) {
