@@ -6,7 +6,7 @@ use crate::{Authenticator, Entry, Operation, Origin, Time};
 
 /// How an [`Entry`] changes the open items. The sequencer chooses the latest rules that both ends offer. Later rules
 /// compare as greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum EntryRules {
     /// Up to ledger version 3: a credit also lowers holds that it does not name, and a set-off follows every entry.
     Version3,

@@ -50,8 +50,8 @@ pub use party::{
     Consent, Party, Profile, ProfileV1, SET_OFF_CLAUSE, SET_OFF_CLAUSE_VERSION, SetOffTerms, Setting, Terms,
 };
 pub use replica::{
-    ALREADY_OPENED_CAUSE, BackdatedInvoices, ClockProof, Clocks, KeyPolicy, PendingView, Precedence, RefusedProposal,
-    Replica, SET_OFF_VERSION, Violation, WaitReason, WithdrawError,
+    ALREADY_OPENED_CAUSE, BackdatedInvoices, ClockProof, Clocks, KeyPolicy, MAX_BATCH_ENTRIES, PendingView, Precedence,
+    RefusedProposal, Replica, SET_OFF_VERSION, Violation, WaitReason, WithdrawError,
 };
 pub use reservation::{Direction, MAX_HOP_COUNT, Outcome, Reserve, ReserveV1, RouteToken, Settle, Verdict};
 pub use side::{Side, Sides};

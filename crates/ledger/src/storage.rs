@@ -19,7 +19,8 @@ pub struct StoredEntry {
     pub entry: Entry,
     /// See [`Applied::is_held`](crate::Applied::is_held).
     pub is_held: bool,
-    /// The sequencer's signature of this head. The follower keeps one with the last entry of each batch.
+    /// The sequencer's signature of this head. The follower writes one with the last entry of each batch. A store
+    /// keeps at least the log's last one, and one in any [`MAX_BATCH_ENTRIES`](crate::MAX_BATCH_ENTRIES) consecutive entries.
     pub sequencer_signature: Option<Signature>,
 }
 

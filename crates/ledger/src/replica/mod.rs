@@ -54,7 +54,7 @@ use sequencer::TailEntry;
 use set_offs::SetOffRetry;
 
 /// The most entries in one [`LedgerMessage::Entries`].
-pub(crate) const MAX_BATCH_ENTRIES: usize = 128;
+pub const MAX_BATCH_ENTRIES: usize = 128;
 /// The most entries or proposals that an end sends ahead of the peer's answer.
 const WINDOW_ENTRIES: usize = 1024;
 

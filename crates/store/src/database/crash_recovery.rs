@@ -9,8 +9,8 @@ use super::decisions::merge_copy;
 use super::legacy::import_directory;
 use super::locator::import_copy;
 use super::log::{Overlay, read_log, sync_log};
-use super::migration::{migrate_records, migrate_tables};
-use super::schema::{FORMAT_VERSION, MIN_READABLE_FORMAT, RECORD_TABLE, Salt, open_read_only, read_format, read_salt};
+use super::migration::migrate_database;
+use super::schema::{FORMAT_VERSION, Salt, open_read_only, read_format, read_salt};
 use super::transaction::{apply_writes, run_transaction};
 use super::wal::Wal;
 
@@ -23,19 +23,12 @@ pub(super) fn recover_database(
     data_directory: Option<&Path>,
 ) -> Result<Salt, StoreError> {
     run_transaction(connection, || {
-        if format_version < 4 {
-            migrate_tables(connection)?;
-        }
-        if format_version < MIN_READABLE_FORMAT {
-            connection.execute_batch(RECORD_TABLE)?;
-            migrate_records(connection, format_version, log_bytes)?;
+        if format_version < FORMAT_VERSION {
+            migrate_database(connection, format_version, log_bytes)?;
         } else {
             let mut overlay = Overlay::new(read_salt(connection)?);
             overlay.read_records(log_bytes)?;
             apply_writes(connection, overlay.into_writes())?;
-        }
-        if format_version < FORMAT_VERSION {
-            connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
         }
         let Some(data_directory) = data_directory else { return Ok(()) };
         import_directory(connection, data_directory)?;

@@ -10,11 +10,11 @@ use std::path::Path;
 use rusqlite::Connection;
 use sinbrook_platform::disk::sync_directory;
 use sinbrook_platform::files::{create_private_file, write_private_file};
-use sinbrook_protocol::Time;
 use sinbrook_protocol::recovery::{ENDED_SECTION, PEER_KEY_SECTION, WITHDRAWN};
 use sinbrook_protocol::storage::{Record, SETTING_PREFIX, Write, get_prefix_end};
 
 use super::StoreError;
+use super::schema::decode_record_row;
 use super::transaction::apply_writes;
 
 /// Each line is one [`Record`] in JSON.
@@ -46,12 +46,9 @@ pub(super) fn list_keys(writes: &[Write]) -> Vec<String> {
 /// Returns the lines of the stored decisions whose key starts with one of `prefixes`.
 fn format_lines(connection: &Connection, prefixes: &[String]) -> Result<String, StoreError> {
     let mut statement = connection.prepare("SELECT * FROM records WHERE key >= ? AND key < ?")?;
-    let read_record = |row: &rusqlite::Row<'_>| -> rusqlite::Result<_> {
-        Ok(Record { key: row.get(0)?, stamp: Time(row.get(1)?), value: row.get(2)? })
-    };
     let mut text = String::new();
     for prefix in prefixes {
-        for record in statement.query_map([prefix, &get_prefix_end(prefix)], read_record)? {
+        for record in statement.query_and_then([prefix, &get_prefix_end(prefix)], decode_record_row)? {
             if let Some(record) = Some(record?).filter(is_decision) {
                 text += &(serde_json::to_string(&record).expect("a record has no map") + "\n");
             }

@@ -9,6 +9,7 @@ use sinbrook_protocol::{LinkId, PublicKey, TrustlineId};
 
 use super::StoreError;
 use super::crash_recovery::recover_database;
+use super::entry_blocks::stream_entries;
 use super::legacy::has_legacy_data;
 use super::schema::{decode_record, get_entry_key, open_read_only, read_format};
 
@@ -17,17 +18,25 @@ use super::schema::{decode_record, get_entry_key, open_read_only, read_format};
 /// A ledger does not name its owner. But the hash of a log's first entry covers the trustline's id, and so both keys.
 pub fn is_ledger_owner(data_directory: &Path, first_key: PublicKey) -> Result<Option<bool>, StoreError> {
     // `Store::open` reports a ledger that cannot be opened.
-    let Ok((connection, _)) = open_read_only(data_directory) else { return Ok(None) };
+    let Ok((connection, format_version)) = open_read_only(data_directory) else { return Ok(None) };
     let mut trustlines = connection.prepare("SELECT * FROM trustlines")?;
-    let mut entries = connection.prepare("SELECT record FROM entries WHERE key = ?")?;
+    let read_first_entry = |link| match format_version {
+        ..8 => {
+            let mut statement = connection.prepare_cached("SELECT record FROM entries WHERE key = ?")?;
+            statement
+                .query_and_then([get_entry_key(link, 1)], |row| decode_record::<StoredEntry>(row, 0))?
+                .next()
+                .transpose()
+        }
+        _ => stream_entries(&connection, link, 1).next().transpose(),
+    };
     // In every format, a trustline's record starts with the peer's key.
     let read_peer = |row: &Row<'_>| -> rusqlite::Result<(LinkId, Vec<u8>)> { Ok((LinkId(row.get(0)?), row.get(1)?)) };
     for trustline in trustlines.query_map([], read_peer)? {
         let (link, record) = trustline?;
         let (peer_key, _) =
             postcard::take_from_bytes(&record).map_err(|error| StoreError::Corrupt(error.to_string()))?;
-        let decode_entry = |row: &Row<'_>| decode_record::<StoredEntry>(row, 0);
-        if let Some(stored) = entries.query_and_then([get_entry_key(link, 1)], decode_entry)?.next().transpose()? {
+        if let Some(stored) = read_first_entry(link)? {
             let empty_head = Head::from_trustline(TrustlineId::from_keys(first_key, peer_key));
             return Ok(Some(empty_head.chain_entry(&stored.entry) == stored.get_head()));
         }
@@ -55,15 +64,13 @@ pub fn verify_logs(path: &Path, first_key: PublicKey) -> Result<(), StoreError> 
     }
     recover_database(&connection, format_version, &[], None)?;
     let mut trustlines = connection.prepare("SELECT * FROM trustlines")?;
-    let mut entries = connection.prepare("SELECT record FROM entries WHERE key BETWEEN ? AND ? ORDER BY key")?;
     let read_record =
         |row: &Row<'_>| Ok::<(_, TrustlineRecord), StoreError>((LinkId(row.get(0)?), decode_record(row, 1)?));
     for trustline in trustlines.query_and_then([], read_record)? {
         let (link, TrustlineRecord { peer_key, state, .. }) = trustline?;
         let build_error = || StoreError::Corrupt(format!("the log with {peer_key} does not lead to its stored state"));
         let mut replay = Replay::new(TrustlineId::from_keys(first_key, peer_key));
-        let keys = [1, state.head.entry_count].map(|sequence| get_entry_key(link, sequence));
-        for stored in entries.query_and_then(keys, |row| decode_record::<StoredEntry>(row, 0))? {
+        for stored in stream_entries(&connection, link, state.head.entry_count) {
             let stored = stored?;
             if replay.apply(&stored.entry).is_err() || replay.state.head != stored.get_head() {
                 return Err(build_error());

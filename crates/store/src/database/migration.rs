@@ -1,7 +1,7 @@
 //! Converts a ledger of an earlier format, with its lift log.
 //!
-//! Entries, refusals and splits keep their bytes. Each trustline's
-//! state is computed again from its log, and must reach the stored head.
+//! Entries, refusals and splits keep their bytes. Before format 6, each trustline's state is computed again from its log,
+//! and must reach the stored head.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -17,16 +17,25 @@ use sinbrook_protocol::ledger::{
     TrustlineRecordV4, TrustlineRecordV5,
 };
 use sinbrook_protocol::lift::{LiftRecord, LiftRecordV1};
-use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord, Write};
+use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord, Write, get_prefix_end};
 use sinbrook_protocol::{Amount, Date, LinkId, PublicKey, Time};
 use sinbrook_sqlite::row_store::TABLE as ROW_TABLE;
 
 use super::StoreError;
+use super::entry_blocks::{append_entries, stream_entries};
 use super::log::{read_log, read_record};
+use super::record_blocks::{PREFIXES, write_records};
 use super::schema::{
-    FORMAT_4_TABLES, decode_record, encode_identity, get_entry_key, get_namespace, open_read_only, read_salt,
+    BLOCK_TABLES, FORMAT_4_TABLES, FORMAT_VERSION, RECORD_TABLE, SEQUENCE_BITS, decode_record, decode_record_row,
+    encode_identity, get_namespace, open_read_only, read_salt,
 };
 use super::transaction::{apply_writes, dismiss_refusals, insert_spelling};
+
+/// The most rows that a conversion has in memory.
+const CHUNK_ROW_COUNT: usize = 512;
+
+/// A conversion that has freed more pages returns them to the filesystem.
+const MAX_FREE_PAGES: u32 = 1024;
 
 /// A write in the lift log, with trustline records `T` and lift records `L`. The variants without content never occur.
 #[derive(Deserialize)]
@@ -51,8 +60,59 @@ struct TrustlineRecordV1 {
 type PartyV1 = ((String, Option<String>, String), (Amount, Amount, Option<Amount>), bool, Amount, Date, Amount);
 type ReservationV1 = (u64, Time, Side, (LiftId, Amount, [u8; 3], [Time; 2], u64, u32));
 
-/// Adds the indexes and the outbox records of format 4 to any earlier format, within the caller's transaction.
-pub(super) fn migrate_tables(connection: &Connection) -> Result<(), StoreError> {
+/// Converts a database of an earlier `format_version` with its lift log `log_bytes`, within the caller's transaction.
+pub(super) fn migrate_database(
+    connection: &Connection,
+    format_version: i32,
+    log_bytes: &[u8],
+) -> Result<(), StoreError> {
+    connection.execute_batch(&format!("{RECORD_TABLE} {BLOCK_TABLES} PRAGMA user_version = {FORMAT_VERSION}"))?;
+    migrate_to_blocks(connection)?;
+    if format_version < 4 {
+        migrate_tables(connection)?;
+    }
+    migrate_records(connection, format_version, log_bytes)
+}
+
+/// Shrinks the file of a converted database. That needs room for two more copies, and the node works without it.
+pub(super) fn release_free_pages(connection: &Connection) -> Result<(), StoreError> {
+    if connection.pragma_query_value(None, "freelist_count", |row| row.get::<_, u32>(0))? > MAX_FREE_PAGES
+        && let Err(error) = connection.execute_batch("VACUUM; PRAGMA wal_checkpoint(PASSIVE)")
+    {
+        tracing::warn!("the converted ledger keeps its free pages for later entries: {error}");
+    }
+    Ok(())
+}
+
+/// Moves the entries, and the records that format 8 keeps in blocks, from their rows.
+fn migrate_to_blocks(connection: &Connection) -> Result<(), StoreError> {
+    let decode_entry = |row: &Row<'_>| Ok((LinkId(row.get(0)?), decode_record::<StoredEntry>(row, 1)?));
+    let mut statement =
+        connection.prepare(&format!("SELECT key >> {SEQUENCE_BITS}, record FROM entries ORDER BY key"))?;
+    let mut rows = statement.query_and_then([], decode_entry)?.peekable();
+    while let Some(row) = rows.next() {
+        let (link, first): (_, StoredEntry) = row.map_err(|error: StoreError| error)?;
+        let mut entries = vec![first];
+        while entries.len() < CHUNK_ROW_COUNT
+            && let Some(Ok((_, stored))) = rows.next_if(|row| row.as_ref().is_ok_and(|row| row.0 == link))
+        {
+            entries.push(stored);
+        }
+        append_entries(connection, link, &entries)?;
+    }
+    for keys in PREFIXES.map(|prefix| [prefix.into(), get_prefix_end(prefix)]) {
+        let mut statement = connection.prepare("SELECT * FROM records WHERE key >= ? AND key < ? ORDER BY key")?;
+        let mut rows = statement.query_and_then(keys.clone(), decode_record_row)?.peekable();
+        while rows.peek().is_some() {
+            write_records(connection, rows.by_ref().take(CHUNK_ROW_COUNT).collect::<Result<_, _>>()?)?;
+        }
+        connection.execute("DELETE FROM records WHERE key >= ? AND key < ?", keys)?;
+    }
+    Ok(connection.execute_batch("DROP TABLE entries")?)
+}
+
+/// Adds the indexes and the outbox records of format 4 to any earlier format.
+fn migrate_tables(connection: &Connection) -> Result<(), StoreError> {
     connection.execute_batch(FORMAT_4_TABLES)?;
     for kind in [DocumentKind::Invoice, DocumentKind::CreditNote] {
         for issuer in Side::ALL {
@@ -77,12 +137,8 @@ pub(super) fn migrate_tables(connection: &Connection) -> Result<(), StoreError> 
     apply_writes(connection, writes)
 }
 
-/// Applies the lift log `log_bytes` and converts the records of an earlier format, within the caller's transaction.
-pub(super) fn migrate_records(
-    connection: &Connection,
-    format_version: i32,
-    log_bytes: &[u8],
-) -> Result<(), StoreError> {
+/// Applies the lift log `log_bytes` and converts the records of an earlier format.
+fn migrate_records(connection: &Connection, format_version: i32, log_bytes: &[u8]) -> Result<(), StoreError> {
     match format_version {
         1 => {
             connection.execute_batch(ROW_TABLE)?;
@@ -95,7 +151,11 @@ pub(super) fn migrate_records(
         2 => convert_records::<TrustlineRecordV2>(connection, log_bytes)?,
         3 => convert_records::<TrustlineRecordV3>(connection, log_bytes)?,
         4 => convert_records::<TrustlineRecordV4>(connection, log_bytes)?,
-        _ => convert_records::<TrustlineRecordV5>(connection, log_bytes)?,
+        5 => convert_records::<TrustlineRecordV5>(connection, log_bytes)?,
+        _ => {
+            let records = migrate_lifts::<TrustlineRecord, LiftRecord>(connection, log_bytes)?.into_iter();
+            apply_writes(connection, records.map(|(link, record)| Write::Trustline(link, Box::new(record))))?;
+        }
     }
     Ok(())
 }
@@ -175,11 +235,8 @@ fn rebuild_trustline(
     mut record: TrustlineRecord,
     now: Option<Time>,
 ) -> Result<(), StoreError> {
-    let mut statement =
-        connection.prepare_cached("SELECT record FROM entries WHERE key BETWEEN ? AND ? ORDER BY key")?;
-    let (keys, mut read_error) =
-        ([1, record.state.head.entry_count].map(|sequence| get_entry_key(link, sequence)), None);
-    let entries = statement.query_and_then(keys, |row| decode_record::<StoredEntry>(row, 0))?;
+    let (entry_count, mut read_error) = (record.state.head.entry_count, None);
+    let entries = stream_entries(connection, link, entry_count);
     let result =
         record.rebuild_state(entries.map_while(|stored| stored.map_err(|error| read_error = Some(error)).ok()), now);
     read_error.map_or(Ok(()), Err)?;

@@ -1,15 +1,19 @@
 //! The ledger: an SQLite database with a small log in front of it. It has a single writer, the [`Store`], and any number
 //! of [`Reader`]s.
 
+mod blocks;
 mod crash_recovery;
 mod decisions;
+mod entry_blocks;
 mod inspection;
 mod legacy;
 mod locator;
 mod log;
 mod migration;
+mod packed_entry;
 mod paths;
 mod reader;
+mod record_blocks;
 mod schema;
 #[cfg(test)]
 mod tests;

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, Params, Row, params};
 use serde::de::DeserializeOwned;
+use sinbrook_protocol::LinkId;
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::{DocumentKey, DocumentKind, DocumentRecord, Position, Queue, Row as ItemRow, Side};
 use sinbrook_protocol::lift::{LiftRecord, Split};
@@ -19,16 +20,22 @@ use sinbrook_protocol::storage::{
     Record, Refusal, RestoredMode, StorageReader, StoredEntry, StoredState, TrustlineRecord, format_setting_key,
     get_prefix_end,
 };
-use sinbrook_protocol::{LinkId, Time};
 use sinbrook_sqlite::row_store;
 
 use super::StoreError;
+use super::entry_blocks::{self, BlockCache};
 use super::log::{Overlay, open_log, sync_log};
+use super::record_blocks;
 use super::schema::{
-    self, MAX_SEQUENCE, MIN_READABLE_FORMAT, RESTORED_MODE_KEY, Salt, decode_record, get_entry_key, get_namespace,
-    open_read_only,
+    self, FORMAT_VERSION, MAX_SEQUENCE, RECORD_FORMAT, RESTORED_MODE_KEY, Salt, decode_record, decode_record_row,
+    get_entry_key, get_namespace, open_read_only,
 };
 use super::wal::Wal;
+
+/// The start of a query for [`BlockCache::decode_entry`]. `?1` is the link's first entry key, and `?2` the link.
+const DOCUMENT_BLOCKS: &str = "
+    SELECT key, block, sequence FROM documents LEFT JOIN entry_blocks
+    ON key = (SELECT max(key) FROM entry_blocks WHERE key BETWEEN ?1 AND ?1 + sequence) WHERE link = ?2";
 
 /// A read-only connection, which works beside a running node, in its process or in another, and never delays it.
 ///
@@ -43,18 +50,36 @@ pub struct Reader {
     overlay: RefCell<Overlay>,
     /// The salt and the length of the lift log at the last sync.
     synced_state: Cell<Option<(Salt, usize)>>,
+    block_cache: RefCell<BlockCache>,
+    /// An earlier format has other records in its lift log, and none of them is a setting.
+    is_converted: bool,
 }
 
 impl Reader {
     /// Opens the ledger in `data_directory`.
     pub fn open(data_directory: &Path) -> Result<Self, StoreError> {
+        Self::open_format(data_directory, FORMAT_VERSION)
+    }
+
+    /// Does the same for a caller that reads only settings, which need no conversion.
+    pub(crate) fn open_settings(data_directory: &Path) -> Result<Self, StoreError> {
+        Self::open_format(data_directory, RECORD_FORMAT)
+    }
+
+    fn open_format(data_directory: &Path, min_version: i32) -> Result<Self, StoreError> {
         let (connection, format_version) = open_read_only(data_directory)?;
-        if format_version < MIN_READABLE_FORMAT {
+        if format_version < min_version {
             return Err(StoreError::OlderFormat(format_version));
         }
-        let overlay = Overlay::new(schema::read_salt(&connection)?).into();
-        let log_file = open_log(data_directory)?;
-        Ok(Self { connection, log_file, overlay, data_directory: data_directory.into(), synced_state: Cell::new(None) })
+        Ok(Self {
+            overlay: Overlay::new(schema::read_salt(&connection)?).into(),
+            connection,
+            log_file: open_log(data_directory)?,
+            data_directory: data_directory.into(),
+            synced_state: Cell::new(None),
+            block_cache: RefCell::default(),
+            is_converted: format_version == FORMAT_VERSION,
+        })
     }
 
     /// Returns every trustline, indexed by [`LinkId`].
@@ -161,10 +186,11 @@ impl Reader {
     }
 
     fn query_record_range(&self, start: &str, end: &str, limit: usize) -> Result<Vec<Record>, StoreError> {
+        if record_blocks::is_in_block(start) {
+            return record_blocks::read_records(&self.connection, start, end, limit);
+        }
         let sql = "SELECT * FROM records WHERE key >= ? AND key < ? ORDER BY key LIMIT ?";
-        self.query_rows(sql, params![start, end, i64::try_from(limit).unwrap_or(-1)], |row| {
-            Ok(Record { key: row.get(0)?, stamp: Time(row.get(1)?), value: row.get(2)? })
-        })
+        self.query_rows(sql, params![start, end, i64::try_from(limit).unwrap_or(-1)], decode_record_row)
     }
 
     /// Returns the unfinished lifts.
@@ -199,6 +225,7 @@ impl Reader {
         let mut overlay = self.overlay.borrow_mut();
         self.drop_applied_records(&mut overlay)?;
         match &self.log_file {
+            _ if !self.is_converted => {}
             Some(file) => overlay.read_file(file)?,
             None => open_log(&self.data_directory)?.iter().try_for_each(|file| overlay.read_file(file))?,
         }
@@ -242,10 +269,7 @@ impl Reader {
         sequences: RangeInclusive<u64>,
         limit: usize,
     ) -> Result<Vec<StoredEntry>, StoreError> {
-        let mut entries = self.query_records(
-            "SELECT record FROM entries WHERE key BETWEEN ? AND ? ORDER BY key LIMIT ?",
-            [get_entry_key(link, *sequences.start()), get_entry_key(link, *sequences.end()), limit as i64],
-        )?;
+        let mut entries = entry_blocks::read_entries(&self.connection, link, sequences.clone(), limit)?;
         let later_entries = overlay.entries.range((link, *sequences.start())..);
         let later_entries = later_entries.take_while(|(key, _)| **key <= (link, *sequences.end()));
         entries.extend(later_entries.take(limit - entries.len()).map(|(_, stored)| StoredEntry::clone(stored)));
@@ -254,10 +278,9 @@ impl Reader {
 
     /// Returns the entry that is indexed under `key` on `link`, which may be neither confirmed nor durable yet.
     pub fn find_entry(&self, link: LinkId, key: &DocumentKey) -> Result<Option<StoredEntry>, StoreError> {
-        let sql = "SELECT record FROM documents JOIN entries ON key = ? + sequence
-                   WHERE link = ? AND namespace = ? AND number = ?";
+        let sql = format!("{DOCUMENT_BLOCKS} AND namespace = ?3 AND number = ?4");
         let parameters = params![get_entry_key(link, 0), link.0, get_namespace(key.issuer, key.kind), key.number];
-        Ok(self.query_records(sql, parameters)?.pop())
+        Ok(self.query_rows(&sql, parameters, |row| self.block_cache.borrow_mut().decode_entry(row))?.pop())
     }
 
     /// See [`StorageReader::list_spellings`].
@@ -273,10 +296,10 @@ impl Reader {
         kind: DocumentKind,
         entry_count: u64,
     ) -> Result<Vec<StoredEntry>, StoreError> {
-        let sql = "SELECT record FROM documents JOIN entries ON key = ? + sequence
-                   WHERE link = ? AND namespace IN (?, ?) AND sequence <= ?";
+        let sql = format!("{DOCUMENT_BLOCKS} AND namespace IN (?3, ?4) AND sequence <= ?5");
         let [first, second] = Side::ALL.map(|issuer| get_namespace(issuer, kind));
-        self.query_records(sql, params![get_entry_key(link, 0), link.0, first, second, entry_count as i64])
+        let parameters = params![get_entry_key(link, 0), link.0, first, second, entry_count as i64];
+        self.query_rows(&sql, parameters, |row| self.block_cache.borrow_mut().decode_entry(row))
     }
 
     fn query_records<T: DeserializeOwned>(&self, sql: &str, parameters: impl Params) -> Result<Vec<T>, StoreError> {

@@ -7,7 +7,8 @@ use rusqlite::{Connection, OpenFlags, Row};
 use serde::de::DeserializeOwned;
 use sinbrook_protocol::ledger::{Document, DocumentKind, Side};
 use sinbrook_protocol::recovery::RESTORE_KEY;
-use sinbrook_protocol::{LinkId, wire};
+use sinbrook_protocol::storage::Record;
+use sinbrook_protocol::{LinkId, Time, wire};
 use sinbrook_sqlite::row_store::TABLE as ROW_TABLE;
 
 use super::StoreError;
@@ -16,10 +17,10 @@ use super::StoreError;
 pub const LEDGER_FILE_NAME: &str = "ledger.sqlite";
 
 /// The format that this release writes. It covers the tables, the lift log and the encoding of their records.
-pub const FORMAT_VERSION: i32 = 7;
+pub const FORMAT_VERSION: i32 = 8;
 
-/// The first format that this release reads without a conversion. Format 7 has only added variants to its records.
-pub(super) const MIN_READABLE_FORMAT: i32 = 6;
+/// The first format with the table `records`, which has the settings.
+pub(super) const RECORD_FORMAT: i32 = 6;
 
 /// "Sinb", which marks the file as a ledger.
 const APPLICATION_ID: i32 = 0x5369_6e62;
@@ -36,7 +37,6 @@ pub(crate) const MAX_SEQUENCE: u64 = (1 << SEQUENCE_BITS) - 1;
 /// Every `record` is a postcard-encoded value of [`sinbrook_protocol::storage`].
 const TABLES: &str = "
     CREATE TABLE trustlines (link INTEGER PRIMARY KEY, record BLOB NOT NULL);
-    CREATE TABLE entries (key INTEGER PRIMARY KEY, record BLOB NOT NULL);
     CREATE TABLE documents (link INTEGER, namespace INTEGER, number TEXT, sequence INTEGER NOT NULL,
         PRIMARY KEY (link, namespace, number)) WITHOUT ROWID;
     CREATE TABLE outbox (link INTEGER, position INTEGER, record BLOB NOT NULL,
@@ -58,6 +58,11 @@ pub(super) const FORMAT_4_TABLES: &str = "
 /// What format 6 has added: each [`Record`](sinbrook_protocol::storage::Record).
 pub(super) const RECORD_TABLE: &str = "
     CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, stamp INTEGER NOT NULL, value BLOB);";
+
+/// What format 8 has added. Earlier formats have a table `entries` with one row for each entry.
+pub(super) const BLOCK_TABLES: &str = "
+    CREATE TABLE entry_blocks (key INTEGER PRIMARY KEY, block BLOB NOT NULL);
+    CREATE TABLE record_blocks (start TEXT PRIMARY KEY, block BLOB NOT NULL);";
 
 /// The record with the last [`Write::RestoredMode`](sinbrook_protocol::storage::Write::RestoredMode).
 pub(super) const RESTORED_MODE_KEY: &str = "local/restored-mode";
@@ -108,7 +113,7 @@ pub(super) fn is_marked_as_new(connection: &Connection) -> rusqlite::Result<bool
 /// Creates the tables within the caller's transaction. A node whose ledger `is_lost` starts in restored mode.
 pub(super) fn create_tables(connection: &Connection, is_lost: bool) -> rusqlite::Result<()> {
     connection.execute_batch(&format!(
-        "{TABLES} {ROW_TABLE} {FORMAT_4_TABLES} {RECORD_TABLE}
+        "{TABLES} {ROW_TABLE} {FORMAT_4_TABLES} {RECORD_TABLE} {BLOCK_TABLES}
          INSERT INTO records SELECT '{RESTORE_KEY}', 0, x'' WHERE {is_lost};
          PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {FORMAT_VERSION};"
     ))
@@ -138,7 +143,7 @@ pub(super) fn read_salt(connection: &Connection) -> rusqlite::Result<Salt> {
     connection.prepare_cached("SELECT salt FROM lift_log")?.query_row([], |row| row.get(0))
 }
 
-/// Returns the row id of an entry, which keeps each log contiguous and in order.
+/// Returns the row id of the block that starts with an entry, which keeps each log contiguous and in order.
 pub(crate) fn get_entry_key(link: LinkId, sequence: u64) -> i64 {
     i64::from(link.0) << SEQUENCE_BITS | sequence.min(MAX_SEQUENCE) as i64
 }
@@ -155,7 +160,17 @@ pub(super) fn encode_identity(link: LinkId, document: &Document) -> Vec<u8> {
 
 /// Decodes the `record` column at `index`.
 pub(super) fn decode_record<T: DeserializeOwned>(row: &Row<'_>, index: usize) -> Result<T, StoreError> {
-    decode_bytes(row.get_ref(index)?.as_blob().map_err(|error| StoreError::Corrupt(error.to_string()))?)
+    decode_bytes(get_blob(row, index)?)
+}
+
+/// Returns the bytes of the column at `index`.
+pub(super) fn get_blob<'a>(row: &'a Row<'_>, index: usize) -> Result<&'a [u8], StoreError> {
+    row.get_ref(index)?.as_blob().map_err(|error| StoreError::Corrupt(error.to_string()))
+}
+
+/// Decodes a row of `SELECT * FROM records`.
+pub(super) fn decode_record_row(row: &Row<'_>) -> Result<Record, StoreError> {
+    Ok(Record { key: row.get(0)?, stamp: Time(row.get(1)?), value: row.get(2)? })
 }
 
 /// Decodes a stored value.

@@ -1,5 +1,7 @@
 //! Applies writes to the tables.
 
+use std::collections::BTreeMap;
+
 use rusqlite::{Connection, params};
 use sinbrook_platform::random::generate_random_bytes;
 use sinbrook_protocol::ledger::{Document, DocumentKey, Operation};
@@ -9,7 +11,9 @@ use sinbrook_sqlite::row_store;
 use sinbrook_sqlite::sql::execute_statement;
 
 use super::StoreError;
-use super::schema::{MAX_SEQUENCE, RESTORED_MODE_KEY, Salt, encode_identity, get_entry_key, get_namespace};
+use super::entry_blocks::{append_entries, truncate_log};
+use super::record_blocks::{is_in_block, write_records};
+use super::schema::{RESTORED_MODE_KEY, Salt, encode_identity, get_namespace};
 
 /// Runs `change` in one transaction, which also replaces the salt. Returns the new salt.
 pub(super) fn run_transaction(
@@ -24,23 +28,36 @@ pub(super) fn run_transaction(
     Ok(salt)
 }
 
-/// Applies `writes` in order, within the caller's transaction.
+/// Applies `writes` in order, within the caller's transaction. It writes each changed block once.
 pub(super) fn apply_writes(connection: &Connection, writes: impl IntoIterator<Item = Write>) -> Result<(), StoreError> {
-    Ok(writes.into_iter().try_for_each(|write| apply_write(connection, &write))?)
+    let (mut new_entries, mut block_records) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    for write in writes {
+        apply_to_rows(connection, &write)?;
+        match write {
+            Write::Entry(link, stored) => new_entries.entry(link).or_default().push(*stored),
+            Write::Truncate { link, entry_count } => {
+                new_entries.entry(link).or_default().retain(|stored| stored.sequence <= entry_count);
+                truncate_log(connection, link, entry_count)?;
+            }
+            Write::Record(record) if is_in_block(&record.key) => block_records.push(*record),
+            _ => {}
+        }
+    }
+    new_entries.into_iter().try_for_each(|(link, entries)| append_entries(connection, link, &entries))?;
+    write_records(connection, block_records)
 }
 
-fn apply_write(connection: &Connection, write: &Write) -> rusqlite::Result<()> {
+/// Applies `write` to the tables that have no blocks.
+fn apply_to_rows(connection: &Connection, write: &Write) -> rusqlite::Result<()> {
     match write {
         Write::Trustline(link, record) => {
             // Unlike REPLACE, an update rewrites a row of unchanged size in place, which dirties one page.
             let sql = "INSERT INTO trustlines VALUES (?, ?) ON CONFLICT DO UPDATE SET record = excluded.record";
             execute_statement(connection, sql, params![link.0, wire::encode(record)])
         }
-        Write::Entry(link, stored) => insert_entry(connection, *link, stored),
+        Write::Entry(link, stored) => index_document(connection, *link, stored),
         Write::Items(link, changes) => row_store::write_rows(connection, *link, changes),
         Write::Truncate { link, entry_count } => {
-            let keys = [get_entry_key(*link, *entry_count), get_entry_key(*link, MAX_SEQUENCE)];
-            execute_statement(connection, "DELETE FROM entries WHERE key > ? AND key <= ?", keys)?;
             let parameters = params![link.0, *entry_count as i64];
             execute_statement(connection, "DELETE FROM documents WHERE link = ? AND sequence > ?", parameters)
         }
@@ -77,6 +94,7 @@ fn apply_write(connection: &Connection, write: &Write) -> rusqlite::Result<()> {
             "REPLACE INTO records VALUES (?, ?, ?)",
             params![RESTORED_MODE_KEY, i64::MAX, wire::encode(mode)],
         ),
+        Write::Record(record) if is_in_block(&record.key) => Ok(()),
         Write::Record(record) => {
             let sql = "INSERT INTO records VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET stamp = max(?2, stamp + 1), value = ?3";
             execute_statement(connection, sql, params![record.key, record.stamp.0, record.value])
@@ -109,9 +127,7 @@ pub(super) fn insert_spelling(connection: &Connection, link: LinkId, key: &Docum
     execute_statement(connection, "INSERT OR IGNORE INTO spellings VALUES (?, ?, ?, ?)", parameters)
 }
 
-fn insert_entry(connection: &Connection, link: LinkId, stored: &StoredEntry) -> rusqlite::Result<()> {
-    let key = get_entry_key(link, stored.sequence);
-    execute_statement(connection, "INSERT INTO entries VALUES (?, ?)", params![key, wire::encode(stored)])?;
+fn index_document(connection: &Connection, link: LinkId, stored: &StoredEntry) -> rusqlite::Result<()> {
     let Operation::Document(document) = &stored.entry.operation else { return Ok(()) };
     document.get_index_keys(stored.entry.get_author()).try_for_each(|key| {
         insert_spelling(connection, link, &key)?;

@@ -17,7 +17,7 @@ use super::paths::{check_link, sync_database_directory};
 use super::schema::{self, FORMAT_VERSION, LEDGER_FILE_NAME};
 use super::transaction::{apply_writes, run_transaction};
 use super::wal::Wal;
-use super::{Reader, StoreError, decisions, legacy, locator};
+use super::{Reader, StoreError, decisions, legacy, locator, migration};
 
 /// With `synchronous = NORMAL`, SQLite syncs around checkpoints, and [`Wal::sync`] adds the sync per commit that `FULL` would make.
 /// Without `fullfsync`, a sync on macOS stops at the disk's cache. The automatic checkpoint
@@ -83,6 +83,9 @@ impl Store {
             run_transaction(&connection, || Ok(schema::create_tables(&connection, is_lost)?))?;
         }
         let salt = recover_database(&connection, format_version, &read_log(data_directory)?, Some(data_directory))?;
+        if format_version < FORMAT_VERSION {
+            migration::release_free_pages(&connection)?;
+        }
         let wal = Wal::open_preallocated(data_directory)?;
         // A killed process may have left a commit unsynced, and the node is about to rely on it.
         wal.sync()?;

@@ -100,7 +100,7 @@ impl LocalSettings {
 
     /// Reads the local settings of the ledger in `data_directory`.
     pub fn load(data_directory: &Path) -> Result<Self, StoreError> {
-        Self::read(&Reader::open(data_directory)?)
+        Self::read(&Reader::open_settings(data_directory)?)
     }
 
     /// Stores the local settings in the ledger of `store`, whose node is stopped.

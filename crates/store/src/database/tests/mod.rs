@@ -15,6 +15,7 @@ use tempfile::tempdir;
 
 use super::*;
 
+mod blocks;
 mod durability;
 
 const LINK: LinkId = LinkId(0);

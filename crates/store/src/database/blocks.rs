@@ -1,0 +1,59 @@
+//! The stored form of a block: compressed bytes with a checksum, which fill at most one page.
+//!
+//! A block is a CRC-32, the length of its content, and that content in LZ4. `journal/entry-blocks.md` has the measurements.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use sinbrook_protocol::wire;
+
+use super::StoreError;
+use super::schema::{PAGE_BYTES, decode_bytes};
+
+/// SQLite moves a part of a longer row to an overflow page: it needs 35 bytes of a page, and the row's header 4.
+const MAX_BLOCK_BYTES: usize = PAGE_BYTES as usize - 39;
+
+/// One byte of LZ4 expands to at most this many.
+const MAX_COMPRESSION_RATIO: usize = 255;
+
+/// Returns the block of `content` for the row with `key`.
+pub(super) fn encode_block(key: i64, content: &(impl Serialize + ?Sized)) -> Vec<u8> {
+    let content = wire::encode(content);
+    let body = [wire::encode(&content.len()), lz4_flex::block::compress(&content)].concat();
+    [&compute_checksum(key, &body)[..], &body].concat()
+}
+
+/// Returns the content of the `block` in the row with `key`.
+pub(super) fn decode_block<T: DeserializeOwned>(key: i64, block: &[u8]) -> Result<T, StoreError> {
+    let decompress = || {
+        let (_, body) = block.split_first_chunk().filter(|(sum, body)| **sum == compute_checksum(key, body))?;
+        let (byte_count, compressed) = postcard::take_from_bytes::<usize>(body).ok()?;
+        lz4_flex::block::decompress(compressed, byte_count.min(compressed.len() * MAX_COMPRESSION_RATIO)).ok()
+    };
+    let build_error = || StoreError::Corrupt(format!("the block with key {key:#x} fails its checksum"));
+    decode_bytes(&decompress().ok_or_else(build_error)?)
+}
+
+/// Returns the highest count up to `max_count` that it finds for which `encode_prefix` fits a page, with that block.
+/// The block of `min_count` may have any size.
+pub(super) fn fill_block(
+    min_count: usize,
+    max_count: usize,
+    mut encode_prefix: impl FnMut(usize) -> Vec<u8>,
+) -> (usize, Vec<u8>) {
+    let mut count = max_count;
+    loop {
+        let block = encode_prefix(count);
+        if block.len() <= MAX_BLOCK_BYTES || count == min_count {
+            return (count, block);
+        }
+        count = (count * MAX_BLOCK_BYTES).div_ceil(block.len()).clamp(min_count, count - 1);
+    }
+}
+
+/// The checksum covers `key`, so a block in another row fails too.
+fn compute_checksum(key: i64, body: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&key.to_le_bytes());
+    hasher.update(body);
+    hasher.finalize().to_le_bytes()
+}
