@@ -28,6 +28,8 @@ const CAPACITY_BYTES: usize = 64 << 10;
 const LENGTH_BYTES: usize = 4;
 const CHECKSUM_BYTES: usize = 16;
 const HEADER_BYTES: usize = LENGTH_BYTES + CHECKSUM_BYTES;
+/// It follows the last record, so that a reader does not compute the checksum of a void one at each read.
+const END_MARK: [u8; LENGTH_BYTES] = [0; LENGTH_BYTES];
 
 /// The writer's end of the log.
 pub(super) struct Log {
@@ -41,7 +43,9 @@ impl Log {
     pub(super) fn create(data_directory: &Path, salt: Salt) -> io::Result<Self> {
         let path = get_log_path(data_directory);
         preallocate_file(&path, CAPACITY_BYTES as u64)?;
-        Ok(Self { file: File::options().read(true).write(true).open(path)?, salt, length: 0 })
+        let file = File::options().read(true).write(true).open(path)?;
+        write_all_at(&file, &END_MARK, 0)?;
+        Ok(Self { file, salt, length: 0 })
     }
 
     /// Appends `batch` durably and returns true, unless it must go to the database.
@@ -50,14 +54,14 @@ impl Log {
             return Ok(false);
         }
         let content = wire::encode(batch);
-        if self.length + HEADER_BYTES + content.len() > CAPACITY_BYTES {
+        if self.length + HEADER_BYTES + content.len() + END_MARK.len() > CAPACITY_BYTES {
             return Ok(false);
         }
         let checksum = compute_checksum(self.salt, self.length, &content);
-        let record = [&(content.len() as u32).to_le_bytes(), &checksum[..], &content].concat();
+        let record = [&(content.len() as u32).to_le_bytes(), &checksum[..], &content, &END_MARK].concat();
         write_all_at(&self.file, &record, self.length as u64)?;
         sync_data(&self.file)?;
-        self.length += record.len();
+        self.length += HEADER_BYTES + content.len();
         Ok(true)
     }
 
@@ -74,8 +78,9 @@ impl Log {
     }
 
     /// Starts over. The database must durably have the records and `salt`.
-    pub(super) fn restart(&mut self, salt: Salt) {
-        (self.salt, self.length) = (salt, 0);
+    pub(super) fn restart(&mut self, salt: Salt) -> io::Result<()> {
+        self.salt = salt;
+        if std::mem::take(&mut self.length) > 0 { write_all_at(&self.file, &END_MARK, 0) } else { Ok(()) }
     }
 }
 

@@ -153,8 +153,7 @@ impl Store {
         let salt =
             run_transaction(&self.connection, || apply_writes(&self.connection, overlay.into_writes().chain(writes)))?;
         self.wal.sync()?;
-        self.log.restart(salt);
-        Ok(())
+        Ok(self.log.restart(salt)?)
     }
 
     /// Moves everything into the main file. The last commit restarts the WAL: if its old frames stayed valid, damage to
