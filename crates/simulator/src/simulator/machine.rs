@@ -10,6 +10,7 @@ use super::event::Event;
 use super::host::Host;
 use super::run_queue::FairQueue;
 use super::scheduler::{NEVER, Packets, Totals};
+use super::steal::StealSchedule;
 
 /// The indexes below a length, ordered by a due time that can change.
 pub(super) struct DueQueue {
@@ -58,6 +59,7 @@ pub(super) struct Machine {
     /// The packets that have yet to enter the tunnel, with the index of their host, and when the tunnel is free.
     inbound_packets: BinaryHeap<(Event, usize)>,
     tunnel_free_time: Time,
+    pub steal_schedule: Option<StealSchedule>,
 }
 
 impl Machine {
@@ -71,6 +73,7 @@ impl Machine {
             disk_free_time: START_TIME,
             inbound_packets: BinaryHeap::new(),
             tunnel_free_time: START_TIME,
+            steal_schedule: None,
             hosts,
             queue,
         }
@@ -132,6 +135,12 @@ impl Machine {
         while let now = self.get_due_time()
             && now < end
         {
+            if let Some(burst_end) = self.steal_schedule.as_mut().and_then(|schedule| schedule.poll_burst(now)) {
+                for free_time in self.core_free_times.iter_mut().chain([&mut self.tunnel_free_time]) {
+                    *free_time = (*free_time).max(now) + (burst_end - now);
+                }
+                continue;
+            }
             if self.inbound_packets.peek().is_some_and(|(event, _)| event.time <= now)
                 && let Some((event, index)) = self.inbound_packets.pop()
             {

@@ -12,6 +12,7 @@ mod run;
 mod run_queue;
 mod scheduler;
 mod signer;
+mod steal;
 
 use std::collections::HashMap;
 use std::ops::Deref;
@@ -58,6 +59,8 @@ pub struct Options {
     pub cores_per_machine: usize,
     /// The CPU times of the slowest machine divided by those of the fastest, at least 1. `cpu_times` is their geometric mean.
     pub machine_speed_ratio: f64,
+    /// The share of its time, below 1, for which the hypervisor suspends the worst machine. The mean of all is a fifth of it.
+    pub max_stolen_share: f64,
     /// The score at which [`run_workload`] stops early.
     pub target_percent: Option<f64>,
     /// Whether [`run_workload`] shows its progress on standard error.
@@ -109,6 +112,7 @@ impl Default for Options {
             firms_per_machine: 1,
             cores_per_machine: 2,
             machine_speed_ratio: 1.0,
+            max_stolen_share: 0.0,
             target_percent: None,
             shows_progress: false,
             repeats_queued_documents: true,

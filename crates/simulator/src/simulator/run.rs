@@ -62,6 +62,7 @@ pub fn load_workload(workload: &Workload, options: Options) -> anyhow::Result<Si
         ensure!(simulation.run_until_idle(SETTLE_TIMEOUT), "the backlog is not saved after {SETTLE_TIMEOUT:?}");
     }
     simulation.options = options;
+    simulation.scheduler.start_stealing(simulation.now, &options);
     for (firm, machine) in (0..).zip(firm_machines) {
         let options = Options { cpu_times: options.get_cpu_times(machine), ..options };
         simulation.scheduler.update_host(firm, |host| host.options = options);

@@ -13,6 +13,7 @@ use super::Options;
 use super::event::Event;
 use super::host::Host;
 use super::machine::{DueQueue, Machine};
+use super::steal::StealSchedule;
 
 /// The time of something that is not scheduled.
 pub(super) const NEVER: Time = Time(i64::MAX);
@@ -111,6 +112,16 @@ impl Scheduler {
     pub fn update_host<T>(&mut self, firm: u32, change: impl FnOnce(&mut Host) -> T) -> T {
         let [shard, machine, index] = self.layout.locate_firm(firm);
         self.shards[shard].update_machine(machine, |machine| machine.update_host(index, change))
+    }
+
+    /// Makes the hypervisors steal time from `now` on.
+    pub fn start_stealing(&mut self, now: Time, options: &Options) {
+        let shard_count = self.shards.len();
+        for (shard_index, shard) in self.shards.iter_mut().enumerate() {
+            for (index, machine) in shard.machines.iter_mut().enumerate() {
+                machine.steal_schedule = StealSchedule::new(options, index * shard_count + shard_index, now);
+            }
+        }
     }
 
     /// Maps every host on all threads, and returns the results by firm.
