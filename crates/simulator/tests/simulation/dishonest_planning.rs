@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
+use rayon::prelude::*;
 use sinbrook_protocol::discovery::{BatchKind, DiscoveryMessage, Magnitude, PlanMessage, RouteId};
 use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_protocol::{Amount, Time};
@@ -165,19 +166,28 @@ fn firms_that_keep_pushes_and_adapt_do_not_stop_the_others() {
     assert_attack_fails(Attack::KeepPushes, &EVASIONS, 1);
 }
 
-/// The attackers have 54 links in this workload, and about half of them stall at once.
-#[test]
-#[should_panic(expected = "miss 90%")]
-fn firms_that_keep_pushes_on_many_links_do_not_stop_the_others() {
-    let evasions = [Evasion::NoBatches, Evasion::ForgedFloods];
-    assert_scores(&evasions, 1, |evasion, _| measure_score(516, 300, Attack::KeepPushes, evasion));
+/// Asserts P5 under forged floods for `known_seeds` and 200 further ones, up to the first miss. About 1 of 20 seeds misses,
+/// and any change of timing decides anew which ones do.
+#[track_caller]
+fn assert_no_seed_misses(attack: Attack, known_seeds: &[u64], bug_number: u32) {
+    let mut seeds = known_seeds.iter().copied().chain(12_000..12_200);
+    let missed_seed = seeds.find(|&seed| measure_score(seed, 300, attack, Evasion::ForgedFloods) < 90.0);
+    assert_eq!(missed_seed, None, "bug {bug_number}");
 }
 
-/// Bug 515. The expected message has the count, so a second miss fails the test.
+/// The attackers have 54 links with seed 516, and about half of them stall at once.
 #[test]
-#[should_panic(expected = "1 of 60 runs miss 90%")]
-fn firms_that_return_every_push_from_just_above_do_not_stop_a_large_network() {
-    assert_attack_fails(Attack::ReturnPushes(|level| level + 25), &[Evasion::None], 60);
+#[should_panic(expected = "bug 516")]
+fn firms_that_keep_pushes_on_many_links_do_not_stop_the_others() {
+    assert_no_seed_misses(Attack::KeepPushes, &[516], 516);
+}
+
+/// Bug 515 makes about 1 of 200 seeds miss.
+#[test]
+fn firms_that_return_every_push_from_just_above_stop_at_most_one_of_60_large_networks() {
+    let measure = |seed| (seed, measure_score(seed, 300, Attack::ReturnPushes(|level| level + 25), Evasion::None));
+    let misses: Vec<_> = (1..=60).into_par_iter().map(measure).filter(|&(_, percent)| percent < 90.0).collect();
+    assert!(misses.len() <= 1, "over 1 of 60 runs miss 90%, as (seed, percent): {misses:?}");
 }
 
 #[test]
@@ -188,8 +198,7 @@ fn firms_that_return_pushes_and_adapt_do_not_stop_the_others() {
 #[test]
 #[should_panic(expected = "bug 515")]
 fn firms_that_return_pushes_and_forge_floods_do_not_stop_the_others() {
-    let measure = |seed| measure_score(seed, 300, Attack::ReturnPushes(|level| level + 25), Evasion::ForgedFloods);
-    assert_eq!([11_001, 11_002, 11_009].into_iter().map(measure).find(|&percent| percent < 90.0), None, "bug 515");
+    assert_no_seed_misses(Attack::ReturnPushes(|level| level + 25), &[11_001, 11_002, 11_009], 515);
 }
 
 #[test]
