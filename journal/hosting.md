@@ -12,7 +12,7 @@ within 60 s of a reboot, with one port for peers and one HTTPS address, and with
 | **The relay's preamble, then pass the socket** | Works with 0.4.0, which was tried. It costs one more TLS handshake for each connection |
 
 A caller of 0.4.0 takes the host for a relay and reports `single_relay`. A later one offers the protocol `sinbrook/2+host`, and counts the
-connection as direct if the other end selects that.
+connection as direct if the other end selects that. Only a made-up second relay would silence 0.4.0, which would then dial it, so the alert stays.
 
 ## One HTTPS address
 
@@ -49,8 +49,27 @@ kept busy. It kills the host, evicts its files from the page cache, starts it, a
 ## Isolation
 
 Control groups or a user for each firm need privileges. Resource limits need none: `RLIMIT_DATA`, and `RLIMIT_FSIZE`, whose failed write a node
-already treats as a full disk. It bounds each file and not their sum. Firms run ten nice levels below the host and without the priority boost, with
+already treats as a full disk. It bounds each file and not their sum, so the host also measures each directory every 5 s, and stops the firm
+with SIGTERM, which drains its lifts. Unlinked temporary files are not counted. Firms run ten nice levels below the host and without the priority boost, with
 which a flood of one firm's API would have 28 times the weight of another's engine. The host never waits for a firm's channel.
+
+`crates/host/flood_benchmark.py` floods other firms from 256 clients, while one firm's client opens connections. The host has two cores. Latency in ms:
+
+| Flood | p98 without limits, three runs | With them (the first is a debug build) |
+|---|---|---|
+| None | 31, 11, 15 | 13, 16, 12 |
+| Handshakes for one firm, from one address | 811, 699, 767 | 14, 14, 15 |
+| The same from 256 addresses | 667, 606, 788 | 16, 16, 20 |
+| Wrong passwords at 39 firms | 52, 39, 37 | 15, 14, 17 |
+
+The HTTPS thread serves tasks in order, so a handshake waited for those of all 256 clients. More threads would only divide that wait, and give a flood
+all cores at the host's priority. So each address and each firm has a rate. A waiting client costs nothing, whereas a refused one returns at once.
+The peer port has no such rate: the firm is known only after the handshake, and two hosts open thousands of connections to each other at a start.
+
+A stranger's password hash takes a permit of the host. A lock file would be simpler, but a paused firm would keep it.
+
+Landlock needs no privileges either. A firm may create no symbolic link, because the target of a linked ledger is allowed at its next start. Rules for
+single files of `/etc` were dropped: they name an inode, so a replaced `resolv.conf` would end name resolution.
 
 The kernel kills the firms with their host. Letting them run on would keep trustlines up, but a new host would have to adopt processes that it
 cannot wait for. The directory's lock excludes a double in either case.
@@ -60,5 +79,8 @@ cannot wait for. The directory's lock excludes a double in either case.
 An ordinary backup may be old, so its restore waits a day before a final export. An export is written under the directory's lock, and says so in
 one row. Its restore skips restored mode, and writes the new key before the ledger, so no kill leaves a node that runs with the old key. Partners
 must approve the new key, because the old host could sign a replacement too.
+
+A copy that met its original exited, was restarted, and took over when the original was away. An exit status that stops the restarts would need a rule in
+each service manager, and would end at a reboot. So the copy writes `duplicate.txt`. That names the signing key, so the victim of a thief starts again with a new key.
 
 A firm runs a copy of the program. With the installed file, the first crash after a package upgrade would convert its ledger without a backup.

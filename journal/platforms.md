@@ -24,16 +24,25 @@ No ready standard library of these targets was at hand, so the script builds it 
 11 minutes of CPU time, and took 5.6 minutes on eight busy cores. So it builds without optimization, and leaves out the static programs,
 which take 7 to 8 minutes each.
 
-Two nodes took 100,000 invoices in batches, three times alternately on a busy machine. The builds are of different commits.
+The static program was first built for musl, with Zig's allocator. Two nodes took 100,000 invoices in batches of 1,000, three times
+alternately, with one commit, on five cores of a busy machine:
 
-| | musl, with Zig's allocator | glibc |
-|---|---|---|
-| CPU time of both (s) | 8.5, 8.7, 10.9 | 9.5, 7.5, 9.9 |
-| Private memory when idle (MB) | 3.5 | 3.2 |
-| Private memory afterwards (MB) | 32, 38, 36 | 9, 11, 10 |
+| | musl | **Static glibc** | Dynamic glibc |
+|---|---|---|---|
+| CPU time of both (s) | 11.8, 9.9, 6.7 | 7.2, 9.5, 5.8 | 7.1, 7.2, 9.3 |
+| Private memory when idle (MB) | 3.5 | 3.0 | 3.2 |
+| The issuer's afterwards (MB) | 27, 38, 26 | 11, 9, 10 | 11, 11, 9 |
+| Its peer's afterwards (MB) | 21, 15, 23 | 8, 8, 7 | 9, 9, 9 |
 
-We guess that the static program returns less freed memory. That matters to a host of many firms, and no other allocator was tried.
+A static glibc gives users the allocator that all tests and benchmarks use, with `malloc_trim`. So mimalloc and jemalloc were not tried. It has two
+costs: the program fixes its resolver to `/etc/hosts` and DNS, since it cannot load the system's NSS modules safely, and it contains LGPL code.
+
+## The units
+They ran in a QEMU guest with Debian 12, systemd 252 and Linux 6.1: install, start, port 443, a kill, a reinstallation, a reboot and a purge. That is no part
+of CI, which runs `systemd-analyze verify` and the units' commands.
 
 ## What failed
 - `cargo test` with a standard library from source and `panic = "abort"` links `core` twice. `-Zpanic-abort-tests` ends that.
 - Wine reports a killed service as running, and does not restart it. The test starts it.
+- With a static glibc, `getrandom` finds no symbol by `dlsym` and polls `/dev/random`. The sandbox denied that, so no hosted firm started,
+  while all tests passed with the dynamic build. The Debian package's test now starts a host, which shows this only for a static package.

@@ -19,7 +19,7 @@ install_rust() {
   done
 }
 
-# Zig is the C compiler and the linker for musl and macOS.
+# Zig is the C compiler and the linker for macOS.
 install_zig() {
   [[ -e $cross_directory/zig/bin/cargo-zigbuild ]] && return
   python3 -m venv "$cross_directory/zig"

@@ -10,10 +10,20 @@ use landlock::{
 
 /// An earlier kernel enforces the part that it knows.
 const LANDLOCK_VERSION: ABI = ABI::V9;
-/// What the resolver, the time zones and the scheduler's statistics need. A rule for a single file of `/etc` would end
-/// when that file is replaced. Landlock denies the memory and the descriptors of other processes in `/proc`.
-const SYSTEM_PATHS: [&str; 9] =
-    ["/dev/urandom", "/etc", "/lib", "/lib64", "/proc", "/sys/devices", "/sys/fs/cgroup", "/usr/lib", "/usr/share"];
+/// What the resolver, the time zones, the scheduler's statistics and a static program's random numbers need. A rule for
+/// one file of `/etc` would end when that is replaced. Landlock denies the memory and descriptors of others in `/proc`.
+const SYSTEM_PATHS: [&str; 10] = [
+    "/dev/random",
+    "/dev/urandom",
+    "/etc",
+    "/lib",
+    "/lib64",
+    "/proc",
+    "/sys/devices",
+    "/sys/fs/cgroup",
+    "/usr/lib",
+    "/usr/share",
+];
 /// Symbolic links whose targets may be outside [`SYSTEM_PATHS`].
 const SYSTEM_LINKS: [&str; 2] = ["/etc/resolv.conf", "/etc/localtime"];
 
