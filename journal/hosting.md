@@ -35,12 +35,15 @@ kept busy. It kills the host, evicts its files from the page cache, starts it, a
 | They ask the host for a Unix socket, and poll a firm that has not started every 3.5 s; `malloc_trim` every 10 s | 58 s | 73 s | 120 s | 2.5 GB |
 | They do not poll such a firm, which dials them when it starts | 42, 43, 36 s | 55, 53, 50 s | 95, 85, 87 s | 2.5 GB |
 | The same in the static build for musl, at a later commit | 26, 37, 27 s | 32, 44, 36 s | 50, 63, 55 s | 3.2 GB |
+| The static glibc, with the sandbox | 41, 37, 31, 40 s | 56, 52, 52, 52 s | 100, 92, 95, 94 s | 2.8, 2.5, 2.5, 2.4 GB |
+| musl, directly before the last of those runs | 30 s | 37 s | 64 s | 3.2 GB |
 
 - The first row is a congestion collapse. 15,000 dialers retried every second, exhausted the ephemeral ports for one destination, and starved the
   host's thread, which ran for 8 s and waited for 208 s. It then evicted handshakes that were 2 s old, and their work was lost. I had guessed that
   keeping the port closed during the start would be enough.
 - In the second row the sockets account for the time and the trim for the memory; they were not run apart. A node with 15 trustlines has about
-  0.9 MB of live allocations in a heap of 3 MB. The static build has no `malloc_trim`.
+  0.9 MB of live allocations in a heap of 3 MB. The build for musl has no `malloc_trim`.
+- glibc takes half as much CPU time again as musl at a start, with or without the sandbox. The cause is not known; the trims during the start are the first guess.
 - Page tables add 0.11 to 0.13 GB. The kernel's stacks and socket buffers were not measured, and no run had an enforced limit of 4 GB.
 - A start and its first dials take about 25 ms of CPU time, of which the router takes 3 ms, so building it lazily was not worth it.
 - After the start the planners keep both cores busy for two more minutes. Idle, the host and its firms take 5% of one core.
