@@ -5,6 +5,7 @@
 
 pub mod accounts;
 pub mod adjustments;
+pub mod ageing;
 pub mod attention;
 pub mod awaited;
 pub mod cleared;
@@ -26,6 +27,7 @@ pub mod lists;
 mod movement;
 pub mod notices;
 mod page_scan;
+pub mod payment_file;
 mod period;
 mod projection;
 mod provisional;

@@ -43,6 +43,7 @@ import administration
 import keys
 import logins
 import open_amounts
+import payment_runs
 from support import TODAY, UNCALLED_OPERATIONS, Trustline, build_file, expect_success, run_node
 
 
@@ -195,6 +196,7 @@ def test_runs_a_month_through_every_route(cycle: list[Trustline], newcomer: Auth
     check_books(flour)
     check_statements(flour)
     open_amounts.state_open_amounts(lunches)
+    payment_runs.pay_supplier(flour)
 
     administration.change_terms(flour)
     administration.invite_from_file(flour.supplier)

@@ -15,6 +15,7 @@ mod addresses;
 pub mod audit;
 mod backups;
 mod bank;
+pub mod bank_details;
 mod books;
 mod changes;
 mod clearing;
@@ -34,6 +35,7 @@ mod outbox;
 pub mod own_key;
 mod own_side;
 mod page;
+pub mod payment_runs;
 pub mod profile;
 mod receipt;
 pub mod recover;
@@ -155,6 +157,7 @@ impl Service {
             blocking_tasks: Arc::new(Semaphore::new(MAX_BLOCKING_TASKS.min(get_file_task_count() / 2))),
         });
         service.follow_source();
+        service.follow_bank_details();
         service.convert_transfers().await;
         if let Some(directory) = &service.config.backup_directory {
             tokio::spawn(service.clone().follow_backup_schedule(data_directory.join(directory)));

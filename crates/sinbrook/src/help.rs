@@ -4,15 +4,22 @@ use clap::Command;
 use clap::builder::StyledStr;
 
 /// Each heading with the names of its commands.
-const GROUPS: [(&str, &str); 12] = [
+const GROUPS: [(&str, &str); 13] = [
     ("Node", "init run page login audit status attention"),
     ("Invitations", "invite accept invitations revoke accounts"),
     ("Trustlines", "trustlines trustline limit account close reopen write-off addresses dial connections"),
     ("Invoices", "source import exclude invoice credit-note approve dispute release"),
     ("Payments", "announce-payment confirm-payment bank-statement posted-through transfers resolve-transfer"),
+    (
+        "Payment runs",
+        "payment-run payment-runs payment-file cancel-payment bank-details supplier-accounts approve-account",
+    ),
     ("Outbox", "outbox withdraw refusals dismiss"),
     ("Clearing", "clearing set-off finalize default-set-off consent cleared signed-total add-totals splits"),
-    ("Reports", "invoices documents adjustments history holds notices changes statement export exports journal verify"),
+    (
+        "Reports",
+        "invoices ageing documents adjustments history holds notices changes statement export exports journal verify",
+    ),
     ("Keys", "key block unblock replace-key approve-key"),
     ("Recovery", "recovery recovery-phrase recover backup restore"),
     ("Hosting", "host"),

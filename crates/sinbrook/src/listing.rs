@@ -22,7 +22,7 @@ pub struct ListArguments {
     /// Print the API's JSON
     #[arg(long)]
     #[serde(skip)]
-    json: bool,
+    pub json: bool,
     #[command(flatten)]
     #[serde(skip)]
     pub connection: ConnectionArguments,
@@ -37,7 +37,14 @@ impl ListArguments {
         if self.json {
             return Ok(writeln!(io::stdout(), "{page:#}")?);
         }
-        print_table(page["items"].as_array().map_or(&[], Vec::as_slice), columns)?;
+        let mut items = page["items"].as_array().cloned().unwrap_or_default();
+        // The totals of the ageing report.
+        for direction in ["receivable", "payable"].into_iter().filter(|name| page[name].is_object()) {
+            let mut total = page[direction].clone();
+            (total["peer_name"], total["direction"]) = ("(total)".into(), direction.into());
+            items.push(total);
+        }
+        print_table(&items, columns)?;
         if let Some(refusals) = page["refusals"].as_array().filter(|refusals| !refusals.is_empty()) {
             writeln!(io::stdout(), "\nQueued documents that were refused:")?;
             print_table(refusals, &["peer_name", "refused_at", "kind", "number", "amount", "error/message"])?;
@@ -96,6 +103,7 @@ pub fn format_cell(value: &Value) -> String {
         Value::Null => String::new(),
         Value::String(text) => text.clone(),
         Value::Array(items) => items.iter().map(format_cell).collect::<Vec<_>>().join(", "),
+        Value::Object(fields) => format_cell(&fields.values().filter(|value| !value.is_null()).cloned().collect()),
         other => other.to_string(),
     }
 }

@@ -3,6 +3,7 @@
 mod action;
 mod addresses;
 mod backup;
+mod bank_details;
 pub mod connection;
 mod control;
 #[cfg(feature = "testnet")]
@@ -18,7 +19,9 @@ mod keys;
 mod listing;
 mod log_writer;
 mod logins;
+mod output_file;
 mod page;
+mod payment_run;
 mod payments;
 mod phrase;
 mod recovery;
@@ -89,6 +92,10 @@ enum Command {
     #[command(flatten)]
     Payments(payments::Command),
     #[command(flatten)]
+    PaymentRuns(payment_run::Command),
+    #[command(flatten)]
+    BankAccounts(bank_details::Command),
+    #[command(flatten)]
     Report(report::Command),
     #[command(flatten)]
     Backup(backup::Command),
@@ -130,6 +137,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Control(command) => control::run_command(command),
         Command::Documents(command) => documents::run_command(command),
         Command::Payments(command) => payments::run_command(command),
+        Command::PaymentRuns(command) => payment_run::run_command(command),
+        Command::BankAccounts(command) => bank_details::run_command(command),
         Command::Logins(command) => logins::run_command(command),
         Command::Keys(command) => keys::run_command(command),
         Command::Recovery(command) => recovery::run_command(command),

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use clap::{Args, Subcommand, ValueEnum};
 use jiff::civil::Date;
 use serde::Serialize;
@@ -15,6 +15,7 @@ use sinbrook_service::signed_total::{FirmTotal, TotalSum};
 use crate::action::{find_trustline, send_with_question};
 use crate::connection::ConnectionArguments;
 use crate::listing::{ListArguments, borrow_query, build_query, print_table};
+use crate::output_file::OutputFile;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -23,6 +24,13 @@ pub enum Command {
         /// Only invoices with this status
         #[arg(long, value_parser = ["unpaid", "open", "partly_paid", "held", "awaiting_approval", "paid", "credited"])]
         status: Option<String>,
+        #[command(flatten)]
+        filter: Filter,
+        #[command(flatten)]
+        list: ListArguments,
+    },
+    /// List each firm's open invoices by the days for which they are overdue, net of set-offs
+    Ageing {
         #[command(flatten)]
         filter: Filter,
         #[command(flatten)]
@@ -251,6 +259,11 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             ];
             filter.print_list(&list, "/v1/invoices", ("status", status), &columns)
         }
+        Command::Ageing { filter, list } => {
+            let columns =
+                "peer_name direction not_due days_1_to_30 days_31_to_60 days_61_to_90 over_90_days total credit";
+            filter.print_list(&list, "/v1/ageing", ("kind", None), &Vec::from_iter(columns.split(' ')))
+        }
         Command::Documents { kind, filter, list } => {
             let columns = ["peer_name", "direction", "sequence", "kind", "number", "date", "amount", "unapplied"];
             filter.print_list(&list, "/v1/documents", ("kind", kind), &columns)
@@ -313,10 +326,8 @@ impl ExportArguments {
     /// Streams `path`. The output file appears only once it is complete.
     fn download_file(&self, path: &str, parameters: &impl Serialize) -> anyhow::Result<()> {
         let query = [build_query(self)?, build_query(parameters)?].concat();
-        let describe_failure = |output: &Path| format!("cannot export to {}", output.display());
         // The request may record an export, so an invalid `--output` must fail first.
-        let create_file = |output| create_partial_file(output).with_context(|| describe_failure(output));
-        let partial_file = self.output.as_deref().map(create_file).transpose()?;
+        let output_file = self.output.as_deref().map(OutputFile::create).transpose()?;
         let client = self.connection.connect()?;
         let get_export =
             |ask: bool| client.get_export(path, &[&borrow_query(&query)[..], &[("ask", &ask.to_string())]].concat());
@@ -330,31 +341,11 @@ impl ExportArguments {
                  again when every peer is connected, and compare the files"
             );
         }
-        let Some((output, mut file)) = self.output.as_deref().zip(partial_file) else {
-            return io::copy(&mut body, &mut io::stdout().lock()).map(drop).context("the export is incomplete");
-        };
-        let write_file = || -> io::Result<()> {
-            let output = std::path::absolute(output)?;
-            io::copy(&mut body, &mut file)?;
-            file.as_file().sync_all()?;
-            file.persist(&output)?;
-            sinbrook_platform::disk::sync_directory(output.parent().unwrap_or(&output))
-        };
-        write_file().with_context(|| describe_failure(output))
+        match output_file {
+            Some(file) => file.write_content(body),
+            None => io::copy(&mut body, &mut io::stdout().lock()).map(drop).context("the export is incomplete"),
+        }
     }
-}
-
-/// Creates the temporary file that will be renamed to `output`.
-fn create_partial_file(output: &Path) -> anyhow::Result<tempfile::NamedTempFile> {
-    // The rename would replace a device or a symbolic link.
-    let is_replaceable = match output.symlink_metadata() {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => !output.to_string_lossy().ends_with('/'),
-        metadata => metadata?.is_file(),
-    };
-    ensure!(is_replaceable, "--output {} is not a regular file", output.display());
-    let output = std::path::absolute(output)?;
-    let output_directory = output.parent().unwrap_or(&output);
-    Ok(tempfile::NamedTempFile::with_prefix_in(sinbrook_platform::files::PARTIAL_PREFIX, output_directory)?)
 }
 
 fn write_statement(arguments: StatementArguments) -> anyhow::Result<()> {

@@ -8,7 +8,7 @@ use sinbrook_protocol::ledger::{
     Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, History, Side, Source, TrustlineState,
 };
 use sinbrook_protocol::{LinkId, TrustlineId};
-use sinbrook_reports::ReportError;
+use sinbrook_reports::{PeerReference, ReportError};
 
 use super::PaymentError;
 
@@ -121,6 +121,15 @@ impl AccountView {
             self.queued_documents.iter().for_each(|document| account.add_document(document.clone()));
             query(&mut account)
         })
+    }
+
+    /// Returns how lists name the peer.
+    pub fn get_peer_reference(&self) -> PeerReference {
+        PeerReference {
+            trustline_id: self.id,
+            peer_name: self.peer_name.clone(),
+            account_code: self.account_code.clone(),
+        }
     }
 
     /// Returns the source and the posted day of this firm's receivables, once the queued documents are saved.

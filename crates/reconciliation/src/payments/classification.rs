@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sinbrook_formats::import::bank::{BankTransaction, KnownNumber, NumberIndex, NumberKind, Payer, PayerIndex};
+use sinbrook_formats::run_references::is_run_reference;
 use sinbrook_formats::table::denotes_currency;
 use sinbrook_protocol::ledger::{
     CreditOrigin, DocumentBody, DocumentKey, DocumentKind, HoldReason, MAX_NAMED_INVOICES,
@@ -175,7 +176,9 @@ impl<'a> Classifier<'a> {
                 .partition(|document| document.kind == NumberKind::PeerAnnouncement);
             let documents = if invoices.is_empty() { &announcements } else { &invoices };
             let total = (!documents.is_empty()).then(|| Amount::sum_capped(documents.iter().map(|named| named.amount)));
-            let is_from_peer = party.get_link() == Some(link);
+            // A bank shows the name of the account's holder, and no third firm knows the reference of a run.
+            let is_from_peer = party.get_link() == Some(link)
+                || party.get_link().is_none() && announcements.iter().any(|item| is_run_reference(&item.number));
             let amount = match total {
                 // No rate is known, so it may pay all that it names, or else all that is open.
                 Some(total) if is_foreign => total,

@@ -4,8 +4,10 @@
 //! comparison of amounts can only select a question. `docs/payments.md` is the manual.
 
 mod account;
+mod announcements;
 mod archive;
 mod attestation;
+mod bills;
 mod classification;
 mod entered;
 mod numbers;
@@ -17,8 +19,10 @@ mod typed;
 mod unassigned;
 
 pub use account::{Account, AccountLog, AccountView, FirmView, LogReader, build_posted_through};
+pub use announcements::{BANK_DETAILS_PREFIX, PaymentState, find_stated_bank_details};
 pub use archive::ArchivedTransfer;
 pub(crate) use attestation::CAP_PREFIX;
+pub use bills::{Bill, BillPlan, BillSelection, Omission, OmissionCause};
 pub use statement::{
     BankEffect, BankReport, MatchedTransaction, PlannedDocument, StatementOptions, StatementPlan, plan_statements,
 };

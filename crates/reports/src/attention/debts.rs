@@ -74,6 +74,16 @@ impl Collector<'_> {
         }
     }
 
+    pub(super) fn add_changed_account(&mut self, trustline: &Trustline) {
+        let message = format!(
+            "{} has stated another bank account, so payment runs leave its bills out. This can be fraud: confirm it by a \
+             telephone number that you know, before you approve it.",
+            trustline.get_peer_label()
+        );
+        let item = AttentionItem::new(AttentionKind::ChangedBankDetails, trustline, None, message);
+        self.add_item(trustline.link.0.into(), item);
+    }
+
     /// Adds one item for all receivables that wait for a posted day, which is missing or too old.
     pub(super) fn add_outdated_source(&mut self, trustlines: &[Trustline], statuses: &[LinkStatus], now: Time) {
         let (mut total, mut count, mut first) = (Amount::ZERO, 0, None);

@@ -61,6 +61,8 @@ pub enum AttentionKind {
     LostEntries,
     /// The node was restored, and its owner has not confirmed that. The item concerns all trustlines.
     Restored,
+    /// A supplier has stated another bank account, and gets no payment until an owner decides.
+    ChangedBankDetails,
     /// A set-off changed only one of this firm's two debts.
     SplitLift,
     /// A set-off is close to its deadline, at which this node must be running.
@@ -132,6 +134,8 @@ pub struct NodeStatus<'a> {
     pub duplicate_detected_at: Option<Time>,
     /// Its forced withdrawals, oldest first.
     pub withdrawals: &'a [ForcedWithdrawal],
+    /// The suppliers whose new bank details await approval.
+    pub changed_accounts: &'a [TrustlineId],
 }
 
 /// A document that left the outbox although the peer may have had it.
@@ -159,7 +163,7 @@ pub fn list_attention(
     ledger: &dyn LedgerReader,
     trustlines: &[Trustline],
     statuses: &[LinkStatus],
-    NodeStatus { now, is_restored, duplicate_detected_at, withdrawals }: NodeStatus<'_>,
+    NodeStatus { now, is_restored, duplicate_detected_at, withdrawals, changed_accounts }: NodeStatus<'_>,
     filter: &AttentionFilter,
     cursor: Option<Cursor>,
     limit: usize,
@@ -200,6 +204,9 @@ pub fn list_attention(
         collector.add_connection(trustline, status, now);
         collector.add_wrong_clock(trustline, status, now);
         collector.add_other_version(trustline, status);
+        if changed_accounts.contains(&trustline.id) {
+            collector.add_changed_account(trustline);
+        }
         collector.add_uncovered_announcements(ledger, trustline, oldest_time)?;
         Side::ALL.into_iter().for_each(|debtor| collector.add_debt(trustline, debtor));
         Side::ALL.into_iter().for_each(|creditor| collector.add_account(trustline, creditor));

@@ -26,9 +26,9 @@ use super::parameters::find_operation;
 use super::{ApiError, AppState, Json, JsonResult, Path, Query, RawBody, ServiceState};
 
 /// The fields and parameters that a record keeps. Any other may be a secret.
-const RECORDED_NAMES: &str = "accepted_limit account_code address amount corrections daily_approval_limit \
-    delay_hours enabled file_name force from granted_limit hours invoices kind label name note number posted_through \
-    raise_limit role set_off_enabled signing_key source to trustline_id";
+const RECORDED_NAMES: &str = "accepted_limit account_code account_number address amount corrections \
+    daily_approval_limit delay_hours due_by enabled file_name force from granted_limit hours iban invoices kind label \
+    name note number posted_through raise_limit references role set_off_enabled signing_key source to trustline_id";
 /// The ends of the paths whose body is a file or a batch, and is not recorded.
 const BULK_PATH_ENDS: [&str; 4] = ["/bank-statements", "/batch", "/import", "/imports"];
 const MAX_VALUE_BYTES: usize = 256;

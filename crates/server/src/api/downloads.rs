@@ -138,23 +138,29 @@ async fn send_download(state: AppState, download: Download) -> Result<Response, 
     let permit = state.limits.admit_download().await?;
     let (DownloadFile { file, name, stale_count, number }, permit) =
         state.service.write_download(download, permit).await?;
+    let stale_header = [(STALE_COUNT_HEADER, stale_count.to_string())];
+    let number_header = number.map(|number| [(EXPORT_NUMBER_HEADER, number.to_string())]);
+    let body = send_file(file, permit).map_err(ApiError::internal)?;
+    Ok((build_file_headers(&name), stale_header, number_header, body).into_response())
+}
+
+/// Returns the headers with which a browser saves a response as the file `name`.
+pub(super) fn build_file_headers(name: &str) -> [(HeaderName, String); 3] {
     let content_type = match name.rsplit('.').next() {
         Some("json") => "application/json",
         Some("csv") => "text/csv; charset=utf-8",
+        Some("xml") => "text/xml; charset=utf-8",
         Some("html") => "text/html; charset=utf-8",
         _ => "text/plain; charset=utf-8",
     };
     let (ascii_name, encoded_name) =
-        (name.replace(|character: char| !character.is_ascii(), "_"), utf8_percent_encode(&name, FILE_NAME_ESCAPES));
+        (name.replace(|character: char| !character.is_ascii(), "_"), utf8_percent_encode(name, FILE_NAME_ESCAPES));
     let disposition = format!("attachment; filename=\"{ascii_name}\"; filename*=UTF-8''{encoded_name}");
-    let headers = [
+    [
         (header::CONTENT_TYPE, content_type.into()),
         (header::CONTENT_DISPOSITION, disposition),
         (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY.into()),
-        (HeaderName::from_static(STALE_COUNT_HEADER), stale_count.to_string()),
-    ];
-    let number_header = number.map(|number| [(EXPORT_NUMBER_HEADER, number.to_string())]);
-    Ok((headers, number_header, send_file(file, permit).map_err(ApiError::internal)?).into_response())
+    ]
 }
 
 /// Returns a response with all of `file`, which holds `permit` until it ends. `Content-Length` lets a client detect a

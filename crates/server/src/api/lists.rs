@@ -5,6 +5,7 @@ use sinbrook_client::api::ErrorBody;
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::TrustlineId;
 use sinbrook_reports::adjustments::{self, ListedAdjustment};
+use sinbrook_reports::ageing::{self, AgeingPage};
 use sinbrook_reports::attention::{AttentionFilter, AttentionItem};
 use sinbrook_reports::cleared::{self, ClearedPage, ClearedQuery};
 use sinbrook_reports::exports::ExportSummary;
@@ -23,6 +24,7 @@ use super::{AppState, Json, JsonResult, Path, Query, ServiceState};
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
     OpenApiRouter::new()
         .routes(routes!(list_invoices))
+        .routes(routes!(list_ageing))
         .routes(routes!(list_credits))
         .routes(routes!(list_adjustments))
         .routes(routes!(list_history))
@@ -45,6 +47,23 @@ async fn list_invoices(
 ) -> JsonResult<CheckedPage<Page<ListedInvoice>>> {
     let items = service.read_report_page(page, filter.trustline_id, move |snapshot, _, cursor, limit| {
         lists::list_invoices(snapshot, &filter, &invoice_filter, cursor, limit)
+    });
+    Ok(Json(items.await?))
+}
+
+/// List each firm's open invoices by age, net of set-offs
+///
+/// `search` selects firms. The totals cover all pages.
+#[utoipa::path(get, path = "/v1/ageing", tag = "books", params(Filter, PageQuery),
+    responses((status = 200, body = CheckedPage<AgeingPage>)))]
+async fn list_ageing(
+    State(service): ServiceState,
+    Query(filter): Query<Filter>,
+    Query(page): Query<PageQuery>,
+) -> JsonResult<CheckedPage<AgeingPage>> {
+    let currency = service.get_config().currency.clone();
+    let items = service.read_report_page(page, filter.trustline_id, move |snapshot, _, cursor, limit| {
+        ageing::list_ageing(snapshot, &filter, (&currency, read_wall_clock().get_date()), cursor, limit)
     });
     Ok(Json(items.await?))
 }

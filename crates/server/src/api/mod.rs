@@ -18,6 +18,7 @@ mod metrics;
 mod node;
 pub mod openapi;
 mod parameters;
+mod payment_runs;
 mod peers;
 mod responses;
 mod roles;
@@ -86,6 +87,7 @@ const PROTECTED_MODULES: &[BuildRouter] = &[
     logins::build_router,
     metrics::build_router,
     node::build_router,
+    payment_runs::build_router,
     peers::build_router,
     sessions::build_router,
     setup::build_router,

@@ -22,6 +22,7 @@ import { createHoldsView } from "./views/holds.js";
 import { createHomeView } from "./views/home.js";
 import { createImportView } from "./views/import/index.js";
 import { createLoginsView } from "./views/logins.js";
+import { createPaymentRunView } from "./views/payment-runs.js";
 import { createReportsView } from "./views/reports.js";
 import { createSetOffsView } from "./views/set-offs.js";
 import { createSetupView } from "./views/setup.js";
@@ -44,6 +45,7 @@ const SECTIONS = [
   { path: "documents", label: "Documents", createView: createDocumentsView },
   { path: "holds", label: "Holds", createView: createHoldsView },
   { path: "set-offs", label: "Set-offs", createView: createSetOffsView },
+  { path: "pay", label: "Pay", createView: createPaymentRunView },
   { path: "import", label: "Import", createView: createImportView, isWrite: true },
   { path: "reports", label: "Reports", createView: createReportsView },
   { path: "account", label: "Account", createView: createLoginsView },

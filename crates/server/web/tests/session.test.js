@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { startFirm, startPair } from "./firm.js";
 
-const SECTIONS = ["Home", "Trustlines", "Documents", "Holds", "Set-offs", "Import", "Reports", "Account"];
+const SECTIONS = ["Home", "Trustlines", "Documents", "Holds", "Set-offs", "Pay", "Import", "Reports", "Account"];
 
 test("signs in by link or form, and leaves the token out of the URL", async () => {
   const bakery = await startFirm("Bakery");
@@ -39,7 +39,16 @@ test("shows no button that writes to a read-only link", async () => {
   };
   for (const name of SECTIONS.filter((name) => name !== "Import")) await bakery.openSection(name).then(collectLabels);
   await bakery.showTrustline(mill).then(collectLabels);
-  assert.deepEqual([...labels].sort(), ["Copy", "Download", "Export", "M-1", "M-2", "Review", "Sign out"]);
+  assert.deepEqual([...labels].sort(), [
+    "Copy",
+    "Download",
+    "Export",
+    "M-1",
+    "M-2",
+    "Review",
+    "Show bills",
+    "Sign out",
+  ]);
 });
 
 test("recovers when the node returns, and refreshes under a resting pointer", async () => {

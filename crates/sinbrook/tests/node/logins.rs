@@ -73,11 +73,23 @@ fn every_route_refuses_each_role_below_its_own() {
             let required_index = roles.iter().position(|role| operation["x-role"] == *role);
             let required_index = required_index.unwrap_or_else(|| panic!("{method} {template} is not in roles.rs"));
             assert!(required_index > 0 || method == "get" || ["/v1/password", "/v1/session"].contains(&&*path));
-            let is_sensitive = ["backup", "phrase", "logins", "audit", "authors", "limits", "key/", "-key", "block"];
+            let is_sensitive = [
+                "backup",
+                "id/bank-details",
+                "accounts/batch",
+                "phrase",
+                "logins",
+                "audit",
+                "authors",
+                "limits",
+                "key/",
+                "-key",
+                "block",
+            ];
             assert!(required_index == 2 || !is_sensitive.iter().any(|word| path.contains(word)), "{method} {path}");
             // `x-role` comes from the table under test, so this list is the independent bound of a clerk's changes.
             let clerk_segments = "account-code bank-statements documents exclusions finalize imports invoices outbox \
-                                  posted-through refusals store transfers";
+                                  payment-runs posted-through refusals store transfers";
             let has_clerk_segment = path.split('/').any(|part| clerk_segments.split(' ').any(|other| other == part));
             assert!(required_index != 1 || has_clerk_segment, "{method} {path}");
             for (index, token) in tokens.iter().enumerate().chain([(0, &json!(node.config.read_only_api_token))]) {

@@ -27,6 +27,7 @@ mod logins;
 mod outages;
 mod overview;
 mod paths;
+mod payment_runs;
 mod payments;
 mod peers;
 mod proxy;

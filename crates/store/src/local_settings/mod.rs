@@ -1,5 +1,6 @@
 //! What a firm keeps outside the shared logs: account codes, invitations, write-offs, blocks and other settings.
 
+mod bank;
 mod invitation;
 mod keys;
 mod logins;
@@ -19,6 +20,7 @@ use sinbrook_protocol::{Node, PublicKey, Time, TrustlineId};
 use sinbrook_reports::attention::ForcedWithdrawal;
 use sinbrook_reports::exports::SetOffExport;
 
+pub use self::bank::{BankApproval, StatedBankDetails};
 pub use self::invitation::{Extension, Invitation, get_invitation_id};
 pub use self::keys::{Block, PeerKeys};
 pub use self::logins::{Credential, Login, LoginKind, Role, Verifier};
@@ -50,6 +52,10 @@ pub struct LocalSettings {
     /// An import has named the customers that are factored or collected by direct debit.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_collection_answer: bool,
+    /// The firm's own bank account.
+    pub bank_details: Option<StatedBankDetails>,
+    /// The accounts to which payment runs pay.
+    pub bank_approvals: BTreeMap<TrustlineId, BankApproval>,
     /// The exports of set-offs for the accounting system, by number.
     pub set_off_exports: BTreeMap<u32, SetOffExport>,
     /// What releases up to 0.4.0 recorded about their exports. The next export converts it.

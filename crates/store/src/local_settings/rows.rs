@@ -63,6 +63,8 @@ impl LocalSettings {
             bank_posted_through,
             unassigned_credits,
             has_collection_answer,
+            bank_details,
+            bank_approvals,
             set_off_exports,
             export_times,
             export_closings,

@@ -9,6 +9,7 @@ use sinbrook_protocol::{Amount, LinkId};
 use super::statement::BankTransaction;
 use super::text::{Confidence, find_numbers, list_clear_number_keys, list_number_keys};
 use crate::numbers::get_number_key;
+use crate::run_references::is_run_reference;
 use crate::table::normalize_keyword;
 
 /// The most documents with look-alike numbers that one phrase names.
@@ -160,8 +161,8 @@ impl NumberIndex {
         }
         let is_distinctive = |number: &str| number.contains(char::is_alphabetic) && number.contains(char::is_numeric);
         let is_match = |document: &&KnownNumber| {
-            document.kind == kind
-                && party_link.map_or(document.is_open && is_distinctive(&document.number), |link| link == document.link)
+            let is_unique = document.is_open && is_distinctive(&document.number) || is_run_reference(&document.number);
+            document.kind == kind && party_link.map_or(is_unique, |link| link == document.link)
         };
         let keys = list_clear_number_keys(&transaction.reference);
         let mut matches = Vec::from_iter(keys.iter().filter_map(|key| self.by_key.get(key)).flatten().filter(is_match));

@@ -1,5 +1,6 @@
 //! Runs scripts against the planners and the real ledger, without a node.
 
+mod bills;
 mod scenarios;
 
 use std::cell::RefCell;

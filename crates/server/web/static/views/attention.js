@@ -37,6 +37,7 @@ function createRow(record, kind, message, buttons) {
 function createItemButton({ kind, trustline_id }) {
   if (kind === "restored") return createRestoreButton();
   if (kind === "outdated_source") return createWriteButton("Import", () => location.assign("#/import"));
+  if (kind === "changed_bank_details") return createButton("Review", () => location.assign("#/pay"));
   if (!trustline_id) return false;
   if (kind === "over_limit") return createLimitsButton(trustline_id);
   if (kind === "split_lift") {

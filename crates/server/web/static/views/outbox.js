@@ -23,7 +23,12 @@ import { describeError, describeSettings } from "../labels.js";
  */
 
 /** The names of the documents whose numbers mean nothing to a user. @type {Record<string, string>} */
-const CHANGE_NAMES = { open: "Opening the trustline", limit: "Change of terms", close: "Closing the trustline" };
+const CHANGE_NAMES = {
+  open: "Opening the trustline",
+  limit: "Change of terms",
+  close: "Closing the trustline",
+  bank_details: "Your bank account",
+};
 
 /** @type {Record<import("#api").QueueReason, string>} */
 const QUEUE_REASONS = {

@@ -7,6 +7,7 @@ import { createApiLoader, createList } from "../components/list.js";
 import { sendWithQuestion } from "../components/question.js";
 import { createBox, createCard, createNote, createPageHeading } from "../dom.js";
 import { formatTime } from "../format.js";
+import { createAgeingCard } from "./ageing.js";
 
 /** @import { Field } from "../components/fields.js" */
 /** @typedef {{title: string, note: string, path: string, fields: Field[]}} Report */
@@ -174,6 +175,7 @@ export function createReportsView() {
   return [
     createPageHeading("Reports"),
     createBox("columns", ...cards, isOwner() && createBackupCard()),
+    createAgeingCard(),
     createCard("Earlier exports", exports),
   ];
 }

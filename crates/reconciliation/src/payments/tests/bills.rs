@@ -1,0 +1,136 @@
+//! What a payment run pays. The first peer has invoiced A for 100, B for 200 and C for 300.
+
+use super::*;
+
+const SUPPLIER: Side = Side::Follower;
+const REFERENCE: &str = "SBK123456789000001";
+
+/// Runs a step of the supplier, of a lift, or of [`Mill::run_step`]. `queued` stays in the outbox.
+fn run_bill_step(mill: &mut Mill, step: &str, queued: &mut Vec<Document>) {
+    let (step, is_queued) = step.strip_prefix("queued ").map_or((step, false), |step| (step, true));
+    let words = Vec::from_iter(step.split(' ').map(|word| word.replace("REF", REFERENCE)));
+    let words = Vec::from_iter(words.iter().map(String::as_str));
+    let amount = words.get(1).and_then(|word| word.parse().ok()).unwrap_or(Amount::ZERO);
+    let invoices = Vec::from_iter(words.iter().skip(2).filter(|word| word.len() == 1).map(|word| word.to_string()));
+    let reference = words.iter().find(|word| word.contains(REFERENCE)).map(|word| word.to_string());
+    let (day, invoice) = (to_protocol_date(parse_day("14")), invoices.first().cloned());
+    let build_pending = |origin| {
+        let (invoices, text) = (invoices.clone(), reference.clone());
+        DocumentBody::PendingCredit(PendingCredit { amount, day: day.add_days(1), invoices, origin, text })
+    };
+    let units = amount.0 / 100;
+    let (issuer, body) = match words[0] {
+        "reserve" => return mill.append_entry(0, SUPPLIER, build_reserve(1, units)).unwrap(),
+        "commit" => return mill.append_entry(0, OWN_SIDE, build_settle(1, true)).unwrap(),
+        "restore" => {
+            let Operation::Reserve(reserve) = build_reserve(2, units) else { unreachable!() };
+            let reserve = Reserve { direction: Direction::Restore, ..reserve };
+            return mill.append_entry(0, OWN_SIDE, Operation::Reserve(reserve)).unwrap();
+        }
+        "announce" => (OWN_SIDE, DocumentBody::Hold { amount, reason: HoldReason::Payment, invoices }),
+        "release" => (OWN_SIDE, DocumentBody::Release(ReleaseTarget::Hold)),
+        "dispute" => (OWN_SIDE, DocumentBody::Hold { amount, reason: HoldReason::Dispute, invoices }),
+        "debit" => (OWN_SIDE, build_pending(CreditOrigin::OwnDebit)),
+        "hold" => (SUPPLIER, DocumentBody::Hold { amount, reason: HoldReason::Receivable, invoices }),
+        "pending" => (SUPPLIER, build_pending(CreditOrigin::BankCredit)),
+        "credit" => (SUPPLIER, DocumentBody::CreditNote { amount, invoice, issue_date: None }),
+        "exclude" => {
+            (SUPPLIER, DocumentBody::Exclude { invoice: invoice.unwrap(), exclusion: Some(Exclusion::Assigned) })
+        }
+        "confirm" => (SUPPLIER, DocumentBody::Transfer { amount, invoices, announcement: reference, value_date: None }),
+        "book" => (SUPPLIER, DocumentBody::BankPayment { amount, invoices, announcement: reference, value_date: day }),
+        "bank" => (SUPPLIER, DocumentBody::Source { source: Source::Bank, posted_through: Some(day.add_days(-1)) }),
+        "books" => (SUPPLIER, DocumentBody::Source { source: Source::Books, posted_through: None }),
+        "state-credit" => {
+            let (list, next_payment_run) = (ItemList::Receivables, None);
+            let header =
+                StatementHeader { list, posted_through: day, set_offs_through: 0, credit: amount, next_payment_run };
+            let rows = [("A", 10_000), ("B", 20_000), ("C", 30_000)];
+            let rows = rows.map(|(invoice, cents)| StatementRow { invoice: invoice.into(), open: Amount(cents) });
+            (SUPPLIER, Statement::build_documents("S", header, rows.into()).unwrap().remove(0).body)
+        }
+        _ => return mill.run_step(step).unwrap(),
+    };
+    let number = if ["announce", "release"].contains(&words[0]) { REFERENCE } else { step };
+    let document = Document { number: number.into(), body };
+    if is_queued { queued.push(document) } else { mill.issue_document(0, issuer, document).unwrap() }
+}
+
+fn plan_bills(mill: &Mill, queued: &[Document], references: &[String]) -> BillPlan {
+    let view = AccountView { queued_documents: queued.into(), ..mill.list_views().remove(0) };
+    let (due_by, max_amount) = (parse_day("2"), Amount::MAX);
+    let selection = BillSelection { due_by, references, released: &[], max_amount, obstacle: None, is_finished: false };
+    view.read(mill, |account| account.plan_bills(&selection)).unwrap()
+}
+
+/// Returns each bill as its number, its set-offs after `-`, what it gets, and each cause with its amount.
+fn describe_bills(bills: &[Bill]) -> String {
+    let describe_bill = |bill: &Bill| {
+        let set_off = if bill.set_off > Amount::ZERO { format!("-{}", bill.set_off.0 / 100) } else { String::new() };
+        let causes = bill.left_out.iter().map(|part| format!(" {:?} {}", part.cause, part.amount.0 / 100));
+        format!("{}{set_off} {}{}", bill.number, bill.amount.0 / 100, String::from_iter(causes))
+    };
+    Vec::from_iter(bills.iter().map(describe_bill)).join(", ")
+}
+
+/// Saves the announcements of the plan. They must hold exactly what it shows of each bill, and leave nothing to a repeat.
+fn check_announcements(mill: &Mill, queued: &[Document], plan: BillPlan) {
+    let references = Vec::from_iter((0..plan.announcements.len()).map(|index| format!("run {index}")));
+    for (number, body) in references.iter().cloned().zip(plan.announcements) {
+        mill.issue_document(0, OWN_SIDE, Document { number, body }).unwrap();
+    }
+    let saved = plan_bills(mill, queued, &references);
+    let list_amounts = |bills: &[Bill]| {
+        let paid_bills = bills.iter().filter(|bill| bill.amount > Amount::ZERO);
+        Vec::from_iter(paid_bills.map(|bill| (bill.number.clone(), bill.amount)))
+    };
+    assert_eq!(list_amounts(&saved.bills), list_amounts(&plan.bills));
+    assert_eq!([saved.announcements, plan_bills(mill, queued, &[]).announcements], [[], []]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn pays_only_what_nothing_else_pays() {
+    for (script, expected) in [
+        ("", "A 100, B 200, C 300"),
+        ("peer-set-off 150", "B-50 150, C 300"),
+        ("reserve 150; commit", "A-100 0, B-50 150, C 300"),
+        ("reserve 150", "A 0 OpenLift 100, B 150 OpenLift 50, C 300"),
+        ("reserve 150; commit; restore 70", "A-80 0 OpenLift 20, B 150 OpenLift 50, C 300"),
+        ("credit 50 B; dispute 40 A", "A 60 Disputed 40, B 150, C 300"),
+        ("hold 10 A; hold 20 B", "A 90 Disputed 10, B 180 Disputed 20, C 300"),
+        ("queued dispute 200 B", "A 100, B 0 Disputed 200, C 300"),
+        ("exclude 0 B", "A 100, B 0 Excluded 200, C 300"),
+        ("announce 130 A B", "A 0 Announced 100, B 170 Announced 30, C 300"),
+        ("bank; announce 300 A B; release", "A 100, B 200, C 300"),
+        ("debit 200 B", "A 100, B 0 PendingCredit 200, C 300"),
+        ("queued debit 200 B; confirm 200 B", "A 100, C 300"),
+        ("debit 250 B", "A 50 PendingCredit 50, B 0 PendingCredit 200, C 300"),
+        ("pending 120", "A 0 PendingCredit 100, B 180 PendingCredit 20, C 300"),
+        ("announce 100 A; pending 100 SVWZ+REF", "A 0 Announced 100, B 200, C 300"),
+        ("announce 100 A; release; pending 100 REF", "A 0 PendingCredit 100, B 200, C 300"),
+        ("books; state-credit 130", "A 0 Credit 100, B 170 Credit 30, C 300"),
+        ("announce 300 A B; confirm 300 REF", "C 300"),
+        ("announce 300 A B; confirm 1 REF", "A 0 ShortConfirmation 99, B 0 ShortConfirmation 200, C 300"),
+        ("bank; announce 200 B; book 1 REF", "A 100, B 0 ShortConfirmation 199, C 300"),
+        ("announce 100 A; confirm 100 C REF", "A 100, B 200, C 200"),
+    ] {
+        let (mut mill, mut queued) = (Mill::new(), Vec::new());
+        for step in ["bill A 100", "bill B 200", "bill C 300"].into_iter().chain(script.split_terminator("; ")) {
+            run_bill_step(&mut mill, step, &mut queued);
+        }
+        let plan = plan_bills(&mill, &queued, &[]);
+        assert_eq!(describe_bills(&plan.bills), expected, "{script}");
+        assert_eq!(plan.needs_finalization, script.contains("commit"), "{script}");
+        check_announcements(&mill, &queued, plan);
+    }
+}
+
+#[test]
+fn splits_more_bills_than_one_announcement_names() {
+    let mut mill = Mill::new();
+    (0..=MAX_NAMED_INVOICES).for_each(|index| mill.run_step(&format!("bill N{index} 1")).unwrap());
+    let plan = plan_bills(&mill, &[], &[]);
+    assert_eq!((plan.announcements.len(), plan.bills.iter().map(|bill| bill.amount).sum()), (2, Amount(10_100)));
+    check_announcements(&mill, &[], plan);
+}

@@ -1,0 +1,257 @@
+// The payment run: the due bills, the file for the bank, and the earlier runs.
+
+import { canWrite, getJson, sendJson } from "../api.js";
+import { downloadFile } from "../components/download.js";
+import {
+  createActionButton,
+  createForm,
+  createFormButton,
+  createTaskButton,
+  openInfoDialog,
+} from "../components/form.js";
+import {
+  createAmountColumn,
+  createApiLoader,
+  createArrayLoader,
+  createButtonColumn,
+  createList,
+  listFirmColumns,
+} from "../components/list.js";
+import { showToast } from "../components/toast.js";
+import {
+  createBadge,
+  createBox,
+  createCard,
+  createElement,
+  createErrorMessage,
+  createFigure,
+  createPageHeading,
+  replaceChildren,
+} from "../dom.js";
+import { formatAmount, formatCents, formatCount, formatFirm, formatTime, parseCents } from "../format.js";
+import { createOwnAccountCard, createSupplierAccountsCard, formatBankDetails } from "./bank-accounts.js";
+
+/** @import { Bill, RunPayment, RunSummary, SupplierBills } from "#api" */
+/** @import { Field, Values } from "../components/fields.js" */
+/**
+ * @template T
+ * @typedef {import("../components/list.js").Column<T>} Column
+ */
+
+const DEFAULT_DUE_DAYS = 7;
+const MS_PER_DAY = 86_400_000;
+/** A supplier with more bills shows them only on request. */
+const MAX_SHOWN_BILLS = 3;
+/** @type {Field} */
+const FORMAT_FIELD = { name: "format", label: "File", choices: { xml: "ISO 20022 pain.001", csv: "CSV" } };
+
+/** @param {number} offsetDays */
+const formatDay = (offsetDays) => new Date(Date.now() + offsetDays * MS_PER_DAY).toISOString().slice(0, 10);
+
+/** @param {string[]} amounts */
+const sumCents = (amounts) => amounts.reduce((sum, amount) => sum + parseCents(amount), 0n);
+
+/** @param {Bill[]} bills */
+const sumLeftOut = (bills) => sumCents(bills.flatMap(({ left_out }) => left_out.map(({ amount }) => amount)));
+
+/** @param {Bill} bill */
+function createBillLine({ number, due_date, total, set_off, amount, left_out }) {
+  const setOff = set_off === "0.00" ? "" : `, set off ${formatAmount(set_off)}`;
+  const causes = left_out.map((part) =>
+    createBox("omission", `Left out ${formatAmount(part.amount)}: ${part.message}.`),
+  );
+  return createBox(
+    "",
+    `${number}, due ${due_date}: ${formatAmount(total)}${setOff}, pay ${formatAmount(amount)}`,
+    ...causes,
+  );
+}
+
+/** @param {SupplierBills} supplier */
+function createBillLines({ bills }) {
+  if (bills.length <= MAX_SHOWN_BILLS) return createBox("", ...bills.map(createBillLine));
+  const summary = createElement("summary", {}, formatCount(bills.length, "bill"));
+  const details = createElement("details", {}, summary);
+  details.addEventListener("toggle", () => details.append(...bills.map(createBillLine)), { once: true });
+  return details;
+}
+
+/**
+ * @param {SupplierBills[]} suppliers
+ * @param {Column<SupplierBills>[]} otherColumns
+ */
+function createSupplierList(suppliers, ...otherColumns) {
+  const items = suppliers.map((item) => ({ ...item, bills_shown: sumLeftOut(item.bills) > 0n ? "left_out" : "" }));
+  /** @type {import("../components/list.js").ListOptions<SupplierBills>} */
+  const options = {
+    load: createArrayLoader(items, (item) => [formatFirm(item), ...item.bills.map(({ number }) => number)]),
+    columns: [
+      ...listFirmColumns(),
+      { title: "Bills", style: "prose", render: createBillLines },
+      { title: "Account", style: "prose", render: ({ bank_details }) => formatBankDetails(bank_details) },
+      {
+        title: "Left out",
+        style: "number",
+        render: ({ bills }) => sumLeftOut(bills) > 0n && formatCents(sumLeftOut(bills)),
+      },
+      createAmountColumn("Pay", "amount"),
+      ...otherColumns,
+    ],
+    emptyText: "No bill is due by that day.",
+    filters: { bills_shown: { "": "All suppliers", left_out: "With bills left out" } },
+  };
+  return createList(options);
+}
+
+/**
+ * @param {string} label
+ * @param {SupplierBills[]} suppliers
+ */
+function createFigures(label, suppliers) {
+  const bills = suppliers.flatMap((supplier) => supplier.bills);
+  const paidCount = suppliers.filter(({ amount }) => amount !== "0.00").length;
+  return createBox(
+    "figures",
+    createFigure(label, formatCents(sumCents(bills.map(({ amount }) => amount))), formatCount(paidCount, "supplier")),
+    createFigure("Set off", formatCents(sumCents(bills.map(({ set_off }) => set_off))), "Of these bills"),
+    createFigure("Left out", formatCents(sumLeftOut(bills)), "Each with its cause below"),
+  );
+}
+
+/** @type {(id: string, format: string) => Promise<void>} */
+const downloadRun = (id, format) => downloadFile("GET", `/v1/payment-runs/${id}/file`, { format });
+
+/**
+ * Returns the preview, whose amounts bound the run. It is not refreshed, so that they stay the ones that the user has read.
+ * @param {string} due_by
+ * @param {SupplierBills[]} suppliers
+ * @param {(...children: import("../dom.js").Child[]) => void} show
+ */
+function listPreviewNodes(due_by, suppliers, show) {
+  /** @type {Set<string>} */
+  const skippedIds = new Set();
+  const listSelected = () => suppliers.filter(({ trustline_id }) => !skippedIds.has(trustline_id));
+  const figures = createBox("", createFigures("To pay", suppliers));
+  const createSwitch = (/** @type {SupplierBills} */ { trustline_id, peer_name }) => {
+    const change = () => {
+      if (!skippedIds.delete(trustline_id)) skippedIds.add(trustline_id);
+      figures.replaceChildren(createFigures("To pay", listSelected()));
+    };
+    const checked = !skippedIds.has(trustline_id);
+    return createElement("input", { type: "checkbox", "aria-label": `Include ${peer_name}`, checked, change });
+  };
+  const request_id = crypto.getRandomValues(new BigUint64Array(2)).join("-");
+  const makeRun = async (/** @type {Values} */ { execution_date, format }) => {
+    const selection = listSelected().map(({ trustline_id, amount }) => ({ trustline_id, max_amount: amount }));
+    /** @type {import("#api").RunResult} */
+    const result = await sendJson("POST", "/v1/payment-runs", {
+      due_by,
+      execution_date,
+      suppliers: selection,
+      request_id,
+    });
+    const text = result.run
+      ? `Run ${result.run.id} pays ${formatAmount(result.run.total)}. Send its file to your bank once.`
+      : "Nothing was announced, so there is no file.";
+    const hasBills = result.suppliers.length > 0;
+    show(
+      createElement("p", { role: "status" }, text),
+      hasBills && createFigures("In the file", result.suppliers),
+      hasBills && createSupplierList(result.suppliers),
+    );
+    if (result.run) await downloadRun(result.run.id, format).catch((error) => showToast("failed", error.message));
+  };
+  const content = {
+    title: "Make the payment run",
+    note: "The set-offs on these bills become final, and each payment is announced to its supplier. The file has only the payments that the suppliers' nodes have saved.",
+    fields: /** @type {Field[]} */ ([
+      { name: "execution_date", label: "Pay on", type: "date", value: formatDay(0) },
+      FORMAT_FIELD,
+    ]),
+    submitLabel: "Announce and download",
+  };
+  return [
+    figures,
+    suppliers.length > 0 && createBox("buttons", createFormButton("Pay these bills", content, makeRun)),
+    createSupplierList(suppliers, ...(canWrite() ? [{ title: "Include", render: createSwitch }] : [])),
+  ];
+}
+
+function createDueBillsCard() {
+  const output = createBox("form", createBox("empty", "Loading…"));
+  const show = (/** @type {import("../dom.js").Child[]} */ ...children) => replaceChildren(output, ...children);
+  const loadPreview = async (/** @type {Values} */ { due_by }) => {
+    /** @type {import("#api").RunPreview} */
+    const { suppliers } = await getJson("/v1/due-bills", { due_by });
+    show(...listPreviewNodes(due_by, suppliers, show));
+  };
+  const due_by = formatDay(DEFAULT_DUE_DAYS);
+  const form = createForm([{ name: "due_by", type: "date", value: due_by }], "Show bills", loadPreview);
+  loadPreview({ due_by }).catch((error) => show(createErrorMessage(error)));
+  return createCard("Due bills", createBox("inline-form", form), output);
+}
+
+/**
+ * @param {string} id
+ * @param {string} [reference] One payment, in place of all.
+ */
+function createCancelButton(id, reference) {
+  const content = {
+    title: reference ? `Cancel payment ${reference}` : `Cancel run ${id}`,
+    note: "Its bills can then be set off, or paid by another run. The file of this run must not be sent any more.",
+    fields: /** @type {Field[]} */ ([
+      { name: "unsent", type: "confirmation", label: "The bank has not paid this, and will not" },
+    ]),
+    submitLabel: "Release the bills",
+  };
+  return createFormButton(reference ? "Cancel payment" : "Cancel run", content, async () => {
+    await sendJson("POST", `/v1/payment-runs/${id}/cancel`, { references: reference && [reference] });
+    showToast("withdrawn", `${reference ?? id} is cancelled.`);
+    for (const dialog of document.querySelectorAll("dialog")) dialog.close();
+  });
+}
+
+/** @param {string} id */
+async function showPayments(id) {
+  /** @type {import("#api").PaymentRun} */
+  const { payments } = await getJson(`/v1/payment-runs/${id}`);
+  /** @type {Column<RunPayment>[]} */
+  const columns = [
+    { title: "Firm", render: formatFirm },
+    { title: "Reference", render: ({ reference }) => reference },
+    { title: "State", render: ({ state }) => createBadge(state) },
+    createAmountColumn("Amount", "amount"),
+    createButtonColumn(({ state, reference }) => [state === "announced" && createCancelButton(id, reference)]),
+  ];
+  const load = createArrayLoader(
+    payments.map((item) => ({ ...item })),
+    (item) => [formatFirm(item), item.reference],
+  );
+  openInfoDialog(`Run ${id}`, [createList({ load, columns, emptyText: "It has no payments." })]);
+}
+
+/** @type {Column<RunSummary>[]} */
+const RUN_COLUMNS = [
+  { title: "Run", style: "nowrap", render: ({ id }) => id },
+  { title: "Made", render: ({ created_at }) => formatTime(created_at) },
+  { title: "State", render: ({ state }) => createBadge(state) },
+  createAmountColumn("Total", "total"),
+  createButtonColumn(({ id, state, payment_count }) => [
+    ...["xml", "csv"].map(
+      (format) => state === "ready" && createActionButton(format.toUpperCase(), () => downloadRun(id, format)),
+    ),
+    payment_count > 0 && state !== "archived" && createTaskButton("Payments", () => showPayments(id)),
+    !["cancelled", "archived"].includes(state) && createCancelButton(id),
+  ]),
+];
+
+export function createPaymentRunView() {
+  const runs = createList({ load: createApiLoader("/v1/payment-runs"), columns: RUN_COLUMNS, hasToolbar: false });
+  return [
+    createPageHeading("Payment run"),
+    createDueBillsCard(),
+    createCard("Earlier runs", runs),
+    createSupplierAccountsCard(),
+    createOwnAccountCard(),
+  ];
+}

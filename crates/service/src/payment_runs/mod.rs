@@ -1,0 +1,333 @@
+//! Payment runs: from the due bills to a file for the bank. See `journal/payment-runs.md`.
+//!
+//! A run stores the references that it will use, announces its payments, releases those that are not saved, and then
+//! stores the others as its file. So every transfer of a file has a saved announcement, which keeps its invoices out of
+//! set-offs and of later runs, and a run without that last record has never shown a file.
+
+mod announcing;
+mod planning;
+mod records;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use jiff::civil::Date;
+use jiff::{Timestamp, ToSpan};
+use serde::{Deserialize, Serialize};
+use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
+use sinbrook_formats::run_references::format_run_id;
+use sinbrook_platform::random::generate_random_bytes;
+use sinbrook_protocol::{Amount, Node, TrustlineId};
+use sinbrook_reconciliation::payments::PaymentState;
+use sinbrook_reports::Page;
+use sinbrook_reports::payment_file::{BankTransfer, PaymentFile, PaymentFormat};
+use sinbrook_store::database::Reader;
+use sinbrook_store::local_settings::validate_label;
+use utoipa::ToSchema;
+
+pub use self::planning::SupplierBills;
+use self::planning::{RunSelection, SupplierPlan, group_references};
+use self::records::RunRecord;
+pub use self::records::{RunState, RunSummary};
+use crate::{ErrorCode, PageQuery, Service, ServiceError};
+
+/// A later execution date is probably mistyped, and would keep the bills out of set-offs for that long.
+const MAX_EXECUTION_DAYS: i32 = 30;
+
+/// Selects the bills of a run.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RunRequest {
+    /// The last due date. An invoice without one is due on its issue date.
+    pub due_by: Date,
+    /// The day on which the bank is to pay, up to 30 days ahead. The default is today, in UTC.
+    pub execution_date: Option<Date>,
+    /// Pays only these suppliers. With the amounts of a preview, an invoice that arrives later cannot raise a payment.
+    pub suppliers: Option<Vec<SelectedSupplier>>,
+    /// A unique text of up to 200 bytes. A repeat with it returns the same run.
+    pub request_id: Option<String>,
+}
+
+/// One supplier that a run may pay.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SelectedSupplier {
+    /// The trustline with it.
+    pub trustline_id: TrustlineId,
+    /// The most that it gets.
+    pub max_amount: Amount,
+}
+
+/// What a run would pay now.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct RunPreview {
+    /// The sum of the suppliers' amounts.
+    #[serde(deserialize_with = "Amount::deserialize_total")]
+    pub total: Amount,
+    /// Each supplier with a due bill, by name.
+    pub suppliers: Vec<SupplierBills>,
+}
+
+/// What a run has done.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct RunResult {
+    /// Null if nothing could be paid.
+    #[schema(required)]
+    pub run: Option<RunSummary>,
+    /// The bills, with what the file pays and what is left out. Empty for a repeated `request_id`.
+    pub suppliers: Vec<SupplierBills>,
+}
+
+/// One transfer of a run.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct RunPayment {
+    /// What the file has.
+    #[serde(flatten)]
+    pub transfer: BankTransfer,
+    /// What the log shows of it.
+    pub state: PaymentState,
+}
+
+/// A run with its transfers.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct PaymentRun {
+    /// The run.
+    #[serde(flatten)]
+    pub summary: RunSummary,
+    /// In the order of their references.
+    pub payments: Vec<RunPayment>,
+}
+
+/// States that the bank has not executed payments of a run, and will not.
+#[derive(Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RunCancellation {
+    /// The references of those payments. The default is all.
+    pub references: Option<Vec<String>>,
+}
+
+impl Service {
+    /// Returns what a run would pay of the bills that are due by `due_by`.
+    pub async fn preview_payment_run(&self, due_by: Date) -> Result<RunPreview, ServiceError> {
+        let _guard = self.start_plan().await;
+        let interrupted = self.find_interrupted_run(&self.read_runs().await?).await;
+        let released = group_references(interrupted.iter().flat_map(RunRecord::list_references));
+        let plans = self.plan_suppliers(RunSelection { due_by, released, ..RunSelection::default() }, None).await?;
+        let suppliers = Vec::from_iter(plans.into_iter().map(SupplierPlan::into_bills));
+        Ok(RunPreview { total: suppliers.iter().map(|supplier| supplier.amount).sum(), suppliers })
+    }
+
+    /// Makes the provisional amounts on the due bills final, announces the rest, and stores the file.
+    pub async fn create_payment_run(self: &Arc<Self>, request: RunRequest) -> Result<RunResult, ServiceError> {
+        let _guard = self.start_plan().await;
+        let runs = self.read_runs().await?;
+        let is_repeated = |run: &&RunRecord| run.summary.payment_count > 0 && run.request_id == request.request_id;
+        if let Some(run) = request.request_id.as_ref().and_then(|_| runs.iter().find(is_repeated)) {
+            return Ok(RunResult { run: Some(run.summary.clone()), suppliers: Vec::new() });
+        }
+        let mut run = self.build_run(&request).await?;
+        // The same id lets the bank refuse the file if an undetected rollback has hidden an earlier one.
+        if let Some(interrupted) = self.find_interrupted_run(&runs).await {
+            self.release_announcements(interrupted.list_references()).await?;
+            (run.summary.id, run.targets) = (interrupted.summary.id, interrupted.targets);
+        }
+        let list_amounts =
+            |items: Vec<SelectedSupplier>| items.iter().map(|item| (item.trustline_id, item.max_amount)).collect();
+        let selection = RunSelection {
+            due_by: request.due_by,
+            max_amounts: request.suppliers.map(list_amounts),
+            ..RunSelection::default()
+        };
+        self.announce_payments(&mut run, &selection).await?;
+        let transfers = self.read_transfers(&run).await?;
+        let paid = BTreeSet::from_iter(transfers.iter().map(|transfer| &transfer.reference));
+        let (kept, unsaved) = run.list_references().into_iter().partition::<Vec<_>, _>(|(_, item)| paid.contains(item));
+        self.release_announcements(unsaved.clone()).await?;
+        let (references, released) = (group_references(kept), group_references(unsaved));
+        let plans =
+            self.plan_suppliers(RunSelection { references, released, is_finished: true, ..selection }, None).await?;
+        self.archive_old_runs(runs).await;
+        if !std::mem::take(&mut run.targets).is_empty() {
+            run.summary.state = if transfers.is_empty() { RunState::Cancelled } else { RunState::Ready };
+            (run.summary.payment_count, run.summary.total) =
+                (transfers.len(), transfers.iter().map(|item| item.amount).sum());
+            self.save_run(&run, &transfers).await;
+        }
+        let suppliers = plans.into_iter().map(SupplierPlan::into_bills).collect();
+        Ok(RunResult { run: (!transfers.is_empty()).then_some(run.summary), suppliers })
+    }
+
+    async fn build_run(&self, request: &RunRequest) -> Result<RunRecord, ServiceError> {
+        request.request_id.iter().try_for_each(|id| validate_label("request_id", id)).map_err(ServiceError::invalid)?;
+        let firm = self.get_firm_view();
+        let execution_date = request.execution_date.unwrap_or(firm.today);
+        // The user's own date may be the day before that of UTC.
+        if !(firm.today - 1.day()..=firm.today + MAX_EXECUTION_DAYS.days()).contains(&execution_date) {
+            let message = format!("execution_date {execution_date} is not in the next {MAX_EXECUTION_DAYS} days");
+            return Err(ServiceError::invalid(message));
+        }
+        let payer = self.get_bank_details().bank_details.ok_or_else(|| {
+            ServiceError::invalid("this firm has no bank details yet; an owner must enter the account that pays")
+        })?;
+        if self.engine.read_uncommitted(Node::is_restored).await {
+            let message = "this node was restored, and may lack earlier runs and approvals until that is confirmed";
+            return Err(ServiceError::new(ErrorCode::CatchingUp, message));
+        }
+        let summary = RunSummary {
+            id: format_run_id(u64::from_le_bytes(generate_random_bytes())),
+            state: RunState::Incomplete,
+            created_at: to_timestamp(read_wall_clock()),
+            due_by: request.due_by,
+            execution_date,
+            currency: firm.currency,
+            payer,
+            payment_count: 0,
+            total: Amount::ZERO,
+        };
+        Ok(RunRecord { summary, request_id: request.request_id.clone(), targets: Vec::new() })
+    }
+
+    /// Returns an incomplete run that has never had a file. An old disk shows a finished run as incomplete too, so the node
+    /// must not have been restored since, and a holder, or else each supplier, must have compared the disk. The caller has started a plan.
+    async fn find_interrupted_run(&self, runs: &[RunRecord]) -> Option<RunRecord> {
+        let run = runs.iter().find(|run| run.summary.state == RunState::Incomplete)?;
+        self.engine.store_decisions().await;
+        let (created_at, ids) = (run.summary.created_at, run.targets.clone());
+        let has_current_disk = move |node: &Node| {
+            let holders = node.get_recovery_status().holders;
+            !is_restored_since(node, created_at)
+                && (holders.iter().any(|holder| holder.is_current) || holders.is_empty() && have_caught_up(node, &ids))
+        };
+        self.engine.read_uncommitted(has_current_disk).await.then(|| run.clone())
+    }
+
+    /// Returns a page of the runs, newest first.
+    pub async fn list_payment_runs(&self, page: PageQuery) -> Result<Page<RunSummary>, ServiceError> {
+        page.select_page(self.read_runs().await?.into_iter(), |run| run.summary)
+    }
+
+    /// Returns the run with `id`.
+    pub async fn get_payment_run(&self, id: &str) -> Result<PaymentRun, ServiceError> {
+        let (run, transfers) = self.read_run(id).await?;
+        let mut views =
+            self.read_selected_accounts(Some(transfers.iter().map(|item| item.peer.trustline_id).collect())).await;
+        views.sort_by_key(|view| view.id);
+        let read_states = move |ledger: &Reader| {
+            let read_payment = |transfer: BankTransfer| {
+                let index = views.binary_search_by_key(&transfer.peer.trustline_id, |view| view.id).ok();
+                let state =
+                    index.map(|index| views[index].read(ledger, |log| log.get_payment_state(&transfer.reference)));
+                Ok(RunPayment { state: state.transpose()?.unwrap_or(PaymentState::Announced), transfer })
+            };
+            transfers.into_iter().map(read_payment).collect()
+        };
+        Ok(PaymentRun { summary: run.summary, payments: self.read_ledger(read_states).await? })
+    }
+
+    /// Returns the file of the run with `id`, which is the same each time. It is refused once a payment is cancelled,
+    /// because a set-off or a later run may pay those invoices.
+    pub async fn write_payment_file(&self, id: &str, format: PaymentFormat) -> Result<(String, Vec<u8>), ServiceError> {
+        let PaymentRun { summary, payments } = self.get_payment_run(id).await?;
+        let RunSummary { id, state, created_at, execution_date, currency, payer, .. } = summary;
+        let has_cancellation = payments.iter().any(|payment| payment.state == PaymentState::Cancelled);
+        let (code, problem) = match state {
+            RunState::Incomplete => (ErrorCode::Conflict, "is incomplete, and has no file"),
+            RunState::Archived => (ErrorCode::NotFound, "is over 90 days old, and its file is deleted"),
+            _ if state != RunState::Ready || has_cancellation => {
+                (ErrorCode::HoldEnded, "has a cancelled payment, so its file must not be sent; start a new run")
+            }
+            _ if self.may_lack_releases(&payments, created_at).await => (
+                ErrorCode::CatchingUp,
+                "may have been cancelled: this node was restored, and has not reached each supplier",
+            ),
+            _ => {
+                let name = format!("{id}.{}", if format == PaymentFormat::Xml { "xml" } else { "csv" });
+                let write_file = move || {
+                    let payments = &Vec::from_iter(payments.into_iter().map(|payment| payment.transfer));
+                    PaymentFile { id: &id, created_at, execution_date, currency: &currency, payer: &payer, payments }
+                        .write_content(format)
+                };
+                return Ok((name, self.run_blocking(write_file).await??));
+            }
+        };
+        Err(ServiceError::new(code, format!("payment run {id} {problem}")))
+    }
+
+    async fn may_lack_releases(&self, payments: &[RunPayment], created_at: Timestamp) -> bool {
+        let ids = Vec::from_iter(payments.iter().map(|payment| payment.transfer.peer.trustline_id));
+        self.engine
+            .read_uncommitted(move |node| is_restored_since(node, created_at) && !have_caught_up(node, &ids))
+            .await
+    }
+
+    /// Releases announcements of the run with `id`, which returns their invoices to set-offs and to later runs.
+    pub async fn cancel_payment_run(
+        self: &Arc<Self>,
+        id: &str,
+        RunCancellation { references }: RunCancellation,
+    ) -> Result<PaymentRun, ServiceError> {
+        let _guard = self.start_plan().await;
+        let (mut run, transfers) = self.read_run(id).await?;
+        if run.summary.state == RunState::Archived {
+            let message = format!("payment run {id} is archived; release each announcement instead");
+            return Err(ServiceError::invalid(message));
+        }
+        // The record of an old disk may lack announcements that the logs have, and the reverse.
+        let recorded = transfers.into_iter().map(|transfer| (transfer.peer.trustline_id, transfer.reference));
+        let recorded = recorded.chain(run.list_references()).map(|key| (key, PaymentState::Announced));
+        let mut payments = BTreeMap::from_iter(recorded);
+        payments.extend(self.read_logged_payments(run.summary.id.clone()).await?);
+        let mut final_state = RunState::Cancelled;
+        if let Some(references) = references {
+            let mut unknown = BTreeSet::from_iter(references.iter().map(|reference| reference.to_ascii_uppercase()));
+            let others = payments.extract_if(.., |(_, reference), _| !unknown.remove(reference));
+            if others.filter(|(_, state)| *state != PaymentState::Cancelled).count() > 0 {
+                final_state = RunState::PartlyCancelled;
+            }
+            if !unknown.is_empty() || references.is_empty() {
+                let message = format!("references must name payments of run {id}, not {unknown:?}");
+                return Err(ServiceError::invalid(message));
+            }
+        }
+        if let Some(((_, reference), _)) = payments.iter().find(|(_, state)| **state == PaymentState::Received) {
+            let message = format!(
+                "its supplier has received payment {reference}, so nothing was cancelled; name only the payments that \
+                 the bank has not made"
+            );
+            return Err(ServiceError::new(ErrorCode::Conflict, message));
+        }
+        if run.summary.state == RunState::Ready {
+            run.summary.state = RunState::PartlyCancelled;
+            self.save_run(&run, &[]).await;
+        }
+        self.release_announcements(payments.into_keys().collect()).await?;
+        run.summary.state = final_state;
+        self.save_run(&run, &[]).await;
+        self.get_payment_run(id).await
+    }
+
+    /// Returns the state of each announcement of the run with `id` that a log or the outbox has.
+    async fn read_logged_payments(
+        &self,
+        id: String,
+    ) -> Result<Vec<((TrustlineId, String), PaymentState)>, ServiceError> {
+        let views = self.read_accounts().await;
+        let read_all = move |ledger: &Reader| {
+            let mut payments = Vec::new();
+            for view in &views {
+                let states = view.read(ledger, |log| log.list_run_payments(&id))?.into_iter();
+                payments.extend(states.map(|(reference, state)| ((view.id, reference), state)));
+            }
+            Ok(payments)
+        };
+        self.read_ledger(read_all).await
+    }
+}
+
+fn is_restored_since(node: &Node, time: Timestamp) -> bool {
+    node.get_restored_at().is_some_and(|restored_at| to_timestamp(restored_at) >= time)
+}
+
+fn have_caught_up(node: &Node, ids: &[TrustlineId]) -> bool {
+    ids.iter().all(|id| node.find_link(*id).is_some_and(|link| node.get_trustline(link).has_caught_up))
+}

@@ -1,0 +1,338 @@
+//! Payment runs on real nodes. `sinbrook_reconciliation::payments` has the scenarios of single bills.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::read_to_string;
+
+use jiff::ToSpan;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use sinbrook_client::ClientError;
+use sinbrook_formats::calendar::{read_wall_clock, to_civil_date};
+use sinbrook_protocol::{Amount, TrustlineId};
+use sinbrook_service::payment_runs::{PaymentRun, RunResult, RunState, RunSummary};
+
+use crate::answers::{list_field, stop_peer};
+use crate::data_directory::{read_files, reset_directory};
+use crate::disk_faults::DiskFaults;
+use crate::recovery::{has_attention_item, store_record, take_ledger};
+use crate::rollbacks::{wait_for_question, wait_until_recovered};
+use crate::support::{TestNode, get_error, open_trustline, wait_for_agreement, wait_until};
+
+const IBAN: &str = "DE89370400440532013000";
+const OTHER_IBAN: &str = "GB82WEST12345698765432";
+
+fn format_day(offset_days: i64) -> String {
+    (to_civil_date(read_wall_clock().get_date()) + offset_days.days()).to_string()
+}
+
+fn get_path(node: &TestNode, name: &str) -> String {
+    node.data_directory.with_file_name(name).to_str().unwrap().into()
+}
+
+/// Opens a trustline on which `payer` has approved the account of `supplier`.
+fn add_supplier(payer: &TestNode, supplier: &TestNode) -> TrustlineId {
+    supplier.run_json(&["bank-details", "--iban", IBAN, "--holder", &format!("{} & Söhne", supplier.config.name)]);
+    let id = open_trustline(payer, supplier);
+    wait_until("the details have arrived", || list_field(payer, "/v1/supplier-accounts", "state")[0] == "new");
+    payer.run_json(&["approve-account", &supplier.config.name, "--yes"]);
+    id
+}
+
+/// Returns a bakery that owes a mill 100 for M-1 and 50 for M-2, which are due, and 7 for M-3, which is not.
+fn launch_firms(mut bakery: TestNode) -> (TestNode, TestNode, TrustlineId) {
+    bakery.save_config_and_start();
+    let mill = TestNode::launch("Mill");
+    bakery.run_json(&["bank-details", "--iban", OTHER_IBAN, "--holder", "J. Smith"]);
+    let id = add_supplier(&bakery, &mill);
+    for (number, amount, offset_days) in [("M-1", "100", -31), ("M-2", "50", 0), ("M-3", "7", 1)] {
+        mill.run_json(&["invoice", "Bakery", number, amount, "--due-date", &format_day(offset_days)]);
+    }
+    wait_until("the mill has the bakery's details", || list_field(&mill, "/v1/supplier-accounts", "state")[0] == "new");
+    wait_for_agreement(&bakery, &mill, id);
+    (bakery, mill, id)
+}
+
+fn post_run(payer: &TestNode) -> Result<RunResult, ClientError> {
+    payer.client.post("/v1/payment-runs", &json!({"due_by": format_day(0)}))
+}
+
+/// Returns the total of the file, and the causes of what is left out.
+fn describe_result(result: &RunResult) -> String {
+    let parts = result.suppliers.iter().flat_map(|supplier| &supplier.bills).flat_map(|bill| &bill.left_out);
+    let mut causes = Vec::from_iter(parts.map(|part| format!(" {:?}", part.cause)));
+    causes.dedup();
+    format!("{}{}", result.run.as_ref().map_or(Amount::ZERO, |run| run.total), causes.concat())
+}
+
+fn make_run(payer: &TestNode) -> String {
+    describe_result(&post_run(payer).unwrap())
+}
+
+fn read_file(payer: &TestNode, run_id: &str) -> Result<String, ClientError> {
+    Ok(read_to_string(payer.client.get_stream(&format!("/v1/payment-runs/{run_id}/file"), &[])?).unwrap())
+}
+
+fn list_ready_runs(payer: &TestNode) -> Vec<PaymentRun> {
+    let runs = payer.client.list_all::<RunSummary>("/v1/payment-runs", &[]).unwrap().into_iter();
+    let read_run = |run: RunSummary| payer.client.get(&format!("/v1/payment-runs/{}", run.id), &[]).unwrap();
+    runs.filter(|run| run.state == RunState::Ready).map(read_run).collect()
+}
+
+/// Checks that the open announcements are exactly the transfers of the files, and returns what they pay of each invoice.
+fn check_files(payer: &TestNode) -> BTreeMap<String, Amount> {
+    wait_until("the outbox is empty", || payer.get_status().pending_count == 0);
+    let (mut expected, mut paid_amounts) = (BTreeMap::new(), BTreeMap::new());
+    for payment in list_ready_runs(payer).into_iter().flat_map(|run| run.payments) {
+        assert_eq!(expected.insert(payment.transfer.reference, json!(payment.transfer.amount)), None);
+        payment
+            .transfer
+            .invoices
+            .into_iter()
+            .for_each(|item| *paid_amounts.entry(item.number).or_default() += item.amount);
+    }
+    let holds = payer.client.list_all::<Value>("/v1/holds", &[]).unwrap().into_iter();
+    assert_eq!(
+        BTreeMap::from_iter(holds.map(|hold| (hold["number"].as_str().unwrap().into(), hold["amount"].clone()))),
+        expected
+    );
+    paid_amounts
+}
+
+#[test]
+fn both_banks_statements_recognize_the_transfers_of_a_file() {
+    let (bakery, mill, id) = &launch_firms(TestNode::create("Bakery"));
+    mill.run_json(&["source", "bank", "--from", &format_day(0)]);
+    mill.run_json(&["credit-note", "Bakery", "N-1", "20", "--invoice", "M-1"]);
+    wait_for_agreement(bakery, mill, *id);
+    let ageing = bakery.run_json(&["ageing"]);
+    assert_eq!(
+        ["not_due", "days_31_to_60", "total"].map(|name| &ageing["payable"][name]),
+        ["57.00", "80.00", "137.00"]
+    );
+    assert_eq!(mill.run_json(&["ageing"])["receivable"], ageing["payable"]);
+    let (today, path) = (&format_day(0), &get_path(bakery, "run.csv"));
+    assert_eq!(bakery.run_json(&["payment-run", "--due-by", today, "--dry-run"])["total"], "130.00");
+    assert!(bakery.run_failing(&["payment-run", "--due-by", today]).contains("--yes"));
+    assert!(bakery.run_failing(&["payment-run", "--due-by", today, "--yes", "--output", "a.txt"]).contains(".xml"));
+    assert_eq!(check_files(bakery), BTreeMap::new());
+
+    let arguments = ["payment-run", "--due-by", today, "--yes", "--output", path];
+    let run_id = bakery.run_json(&arguments)["run"]["id"].as_str().unwrap().to_owned();
+    let (reference, content) = (format!("{run_id}00001"), fs::read_to_string(path).unwrap());
+    let expected_row = format!("{today},Mill & Söhne,{IBAN},,,,,,130.00,EUR,{reference},\"{reference} M-1, M-2\",");
+    assert_eq!(Vec::from_iter(content.lines().skip(1)), [expected_row]);
+    assert!(bakery.run_failing(&arguments).contains("exists"));
+    assert_eq!(make_run(bakery), "0.00 Announced");
+
+    // Each bank shows the holder of the other account, which is not the name of the firm.
+    let write_statement = |node: &TestNode, direction: &str, party: &str| {
+        let entry = format!(
+            "<Amt Ccy=\"EUR\">130.00</Amt><CdtDbtInd>{direction}</CdtDbtInd><Sts><Cd>BOOK</Cd></Sts>\
+             <BookgDt><Dt>{today}</Dt></BookgDt><NtryDtls><TxDtls><Refs><EndToEndId>{reference}</EndToEndId></Refs>\
+             <RltdPties>{party}</RltdPties><RmtInf><Ustrd>{reference} M-1, M-2</Ustrd></RmtInf></TxDtls></NtryDtls>"
+        );
+        let path = get_path(node, "statement.xml");
+        let start = "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:camt.053.001.08\"><BkToCstmrStmt><Stmt><Ntry>";
+        fs::write(&path, format!("{start}{entry}</Ntry></Stmt></BkToCstmrStmt></Document>")).unwrap();
+        path
+    };
+    let debit_path = write_statement(bakery, "DBIT", "<Cdtr><Pty><Nm>M. Holding</Nm></Pty></Cdtr>");
+    let check_debit = || {
+        let report = bakery.run_json(&["bank-statement", &debit_path]);
+        assert_eq!(
+            (&report["items"], &report["skipped"][0]["reason"]),
+            (&json!([]), &json!("this firm has announced it"))
+        );
+    };
+    check_debit();
+    let credit_path = write_statement(mill, "CRDT", "<Dbtr><Pty><Nm>J. Smith</Nm></Pty></Dbtr>");
+    for options in [&[][..], &["--posted-through", today]] {
+        mill.run_json(&[&["bank-statement", &credit_path], options].concat());
+        wait_for_agreement(bakery, mill, *id);
+        assert_eq!(bakery.run_json(&["payment-runs", &run_id])["payments"][0]["state"], "received");
+        assert!(bakery.run_failing(&["cancel-payment", &run_id, "--yes"]).contains("has received"));
+        assert_eq!(bakery.run_json(&["payment-run", "--due-by", &format_day(1), "--dry-run"])["total"], "7.00");
+    }
+    check_debit();
+    let view = mill.get_trustline(*id).unwrap();
+    assert_eq!((view.balance, view.peer.held), (Amount(700), Amount::ZERO));
+    bakery.run_json(&["payment-file", &run_id, "--output", path]);
+    assert_eq!(fs::read_to_string(path).unwrap(), content);
+}
+
+#[test]
+fn pays_only_to_the_account_that_an_owner_has_approved() {
+    let (bakery, mill, _) = &launch_firms(TestNode::create("Bakery"));
+    assert!(mill.run_failing(&["bank-details", "--iban", "DE89370400440532013001"]).contains("checksum"));
+    let change_account = |iban| {
+        mill.run_json(&["bank-details", "--iban", iban]);
+        wait_until("the change is reported", || has_attention_item(bakery, "changed_bank_details"));
+        assert_eq!(make_run(bakery), "0.00 UnapprovedBankDetails");
+    };
+    change_account(OTHER_IBAN);
+    assert!(bakery.run_failing(&["approve-account", "--all-new", "--yes"]).contains("no such supplier"));
+    bakery.run_json(&["approve-account", "Mill", "--iban", IBAN, "--yes"]);
+    assert!(!has_attention_item(bakery, "changed_bank_details"));
+    let run_id = post_run(bakery).unwrap().run.unwrap().id;
+    let content = read_file(bakery, &run_id).unwrap();
+    assert!(content.contains(&format!("<CdtrAcct><Id><IBAN>{IBAN}<")), "{content}");
+
+    bakery.run_json(&["cancel-payment", &run_id, "--yes"]);
+    assert_eq!(get_error(read_file(bakery, &run_id)), (409, "hold_ended".into()));
+    change_account("NL91ABNA0417164300");
+    bakery.run_json(&["approve-account", "Mill", "--yes"]);
+    assert_eq!(make_run(bakery), "150.00");
+    assert_eq!(
+        list_ready_runs(bakery)[0].payments[0].transfer.bank_details.iban.as_deref(),
+        Some("NL91ABNA0417164300")
+    );
+}
+
+#[test]
+fn leaves_out_a_silent_supplier_and_cancels_one_payment() {
+    let (bakery, mill, id) = &mut launch_firms(TestNode::create("Bakery"));
+    let farm = TestNode::launch("Farm");
+    farm.post_invoice(add_supplier(bakery, &farm), "F-1", "9").unwrap();
+    wait_until("the bakery has the invoice", || bakery.get_status().totals.payable == Amount(16_600));
+    mill.send_signal(Signal::STOP);
+    let first = describe_result(&post_run(bakery).unwrap());
+    assert!(["9.00 NotAnnounced", "9.00 Offline"].contains(&&*first), "{first}");
+    mill.send_signal(Signal::CONT);
+    assert_eq!(check_files(bakery), [("F-1".into(), Amount(900))].into());
+
+    wait_for_agreement(bakery, mill, *id);
+    let run_id = list_ready_runs(bakery).remove(0).summary.id;
+    bakery.run_json(&["cancel-payment", &run_id, "--yes"]);
+    assert_eq!(make_run(bakery), "159.00");
+    let run = list_ready_runs(bakery).remove(0);
+    let reference =
+        &run.payments.iter().find(|item| item.transfer.peer.peer_name == "Mill").unwrap().transfer.reference;
+    drop(farm);
+    stop_peer(bakery, mill);
+    assert_eq!(bakery.run_json(&["cancel-payment", &run.summary.id, reference, "--yes"])["state"], "partly_cancelled");
+    assert_eq!(make_run(bakery), "0.00 Announced");
+    mill.start();
+    wait_for_agreement(bakery, mill, *id);
+    assert_eq!(make_run(bakery), "150.00 Announced");
+}
+
+#[test]
+fn kill_at_any_write_and_a_repeat_put_each_bill_into_one_file() {
+    let mut bakery = TestNode::create("Bakery");
+    let faults = DiskFaults::install(&mut bakery);
+    let (bakery, mill, id) = &mut launch_firms(bakery);
+    let mut kill_count = 0;
+    // Each transaction has at least three writes and syncs.
+    for index in (0..).step_by(3) {
+        let (result, is_killed) = faults.inject_fault("kill", index, "ledger.sqlite", || post_run(bakery));
+        assert!(is_killed || result.is_ok());
+        // The restart also resets the count of calls.
+        bakery.stop(Signal::KILL);
+        bakery.start();
+        wait_for_agreement(bakery, mill, *id);
+        post_run(bakery).unwrap();
+        assert_eq!(
+            check_files(bakery),
+            [("M-1".into(), Amount(10_000)), ("M-2".into(), Amount(5_000))].into(),
+            "{index}"
+        );
+        bakery.run_json(&["cancel-payment", &list_ready_runs(bakery)[0].summary.id, "--yes"]);
+        if !is_killed {
+            break;
+        }
+        kill_count += 1;
+    }
+    assert!(kill_count >= 5, "only {kill_count} kills were injected");
+}
+
+#[test]
+fn lost_or_old_disk_pays_no_bill_again() {
+    let (bakery, mill, id) = &mut launch_firms(TestNode::create("Bakery"));
+    bakery.stop(Signal::TERM);
+    let old_files = read_files(bakery);
+    bakery.start();
+    wait_for_agreement(bakery, mill, *id);
+    store_record(bakery);
+    let run_id = post_run(bakery).unwrap().run.unwrap().id;
+    let content = read_file(bakery, &run_id).unwrap();
+    store_record(bakery);
+    for is_empty in [false, true] {
+        bakery.stop(Signal::KILL);
+        reset_directory(bakery, &old_files);
+        is_empty.then(|| take_ledger(bakery));
+        bakery.start();
+        assert!(post_run(bakery).ok().is_none_or(|result| result.run.is_none()));
+        wait_until_recovered(bakery);
+        wait_for_agreement(bakery, mill, *id);
+        assert_eq!((make_run(bakery), read_file(bakery, &run_id).unwrap()), ("0.00 Announced".into(), content.clone()));
+    }
+}
+
+#[test]
+fn old_disk_does_not_resume_a_run_whose_file_it_has_lost() {
+    let mut bakery = TestNode::create("Bakery");
+    bakery.config.recovery_holder_count = Some(0);
+    let (bakery, mill, id) = &mut launch_firms(bakery);
+    mill.send_signal(Signal::STOP);
+    std::thread::scope(|scope| {
+        scope.spawn(|| post_run(bakery).ok());
+        wait_until("the run has started", || list_field(bakery, "/v1/payment-runs", "state")[0] == "incomplete");
+        bakery.send_signal(Signal::KILL);
+    });
+    bakery.wait_for_exit();
+    let old_files = read_files(bakery);
+    mill.send_signal(Signal::CONT);
+    bakery.start();
+    wait_for_agreement(bakery, mill, *id);
+    let run_id = post_run(bakery).unwrap().run.unwrap().id;
+
+    bakery.stop(Signal::KILL);
+    reset_directory(bakery, &old_files);
+    bakery.start();
+    wait_for_question(bakery);
+    assert_eq!(get_error(post_run(bakery).map(drop)), (503, "catching_up".into()));
+    bakery.run_json(&["clearing", "on"]);
+    wait_for_agreement(bakery, mill, *id);
+    assert_eq!(make_run(bakery), "0.00 Announced");
+    assert_eq!(get_error(read_file(bakery, &run_id)), (409, "conflict".into()));
+    bakery.run_json(&["cancel-payment", &run_id, "--yes"]);
+    assert_eq!(make_run(bakery), "150.00");
+}
+
+#[test]
+fn concurrent_runs_among_lifts_pay_exactly_what_is_not_set_off() {
+    let (bakery, mill, mill_id) = &launch_firms(TestNode::create("Bakery"));
+    let cafe = &TestNode::launch("Cafe");
+    let [cafe_id, third_id] = [bakery, mill].map(|node| open_trustline(node, cafe));
+    let get_set_off = || {
+        let view = mill.get_trustline(*mill_id).unwrap();
+        (view.cleared + view.provisional, view.provisional)
+    };
+    for round in 0..12 {
+        let old_set_off = get_set_off().0;
+        for (creditor, id, amount) in [(mill, *mill_id, "30"), (bakery, cafe_id, "11"), (cafe, third_id, "11")] {
+            creditor.post_invoice(id, &format!("R-{round}"), amount).unwrap();
+        }
+        if round % 3 == 0 {
+            wait_until("a lift has committed", || get_set_off().0 > old_set_off);
+        }
+        std::thread::scope(|scope| [(); 2].map(|()| drop(scope.spawn(|| post_run(bakery).unwrap()))));
+    }
+    bakery.run_json(&["clearing", "off"]);
+    wait_until("the lifts have finished", || bakery.get_status().reservation_count == 0);
+    wait_for_agreement(bakery, mill, *mill_id);
+    bakery.client.post::<Value>("/v1/payment-runs", &json!({"due_by": format_day(1)})).unwrap();
+    let paid_amounts = check_files(bakery);
+    let invoices = bakery.client.list_all::<Value>("/v1/invoices", &[("direction", "payable")]).unwrap();
+    for invoice in &invoices {
+        let paid_amount = paid_amounts.get(invoice["number"].as_str().unwrap()).copied().unwrap_or_default();
+        assert_eq!(
+            (&invoice["remainder"], &invoice["provisional"]),
+            (&json!(paid_amount), &json!("0.00")),
+            "{invoice}"
+        );
+    }
+    wait_for_agreement(bakery, mill, *mill_id);
+    assert_eq!(get_set_off(), (Amount(51_700) - paid_amounts.into_values().sum(), Amount::ZERO));
+}
