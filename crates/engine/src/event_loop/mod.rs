@@ -59,6 +59,8 @@ const MAX_CATCH_UP_LINKS_PER_READ: usize = 8;
 const PIPELINE_LINK_COUNT: usize = 128;
 /// How late a timer may fire. The timers of many nodes on one host then share an interrupt.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
+/// The least time between two readings of the run queue after input. Each takes two system calls.
+const RUN_QUEUE_INTERVAL: Duration = Duration::from_millis(50);
 
 type Command = Box<dyn FnOnce(&mut Engine) + Send>;
 
@@ -179,7 +181,7 @@ impl Engine {
         let mut events = Events::with_capacity(MAX_EVENTS_PER_TURN);
         set_timer_slack(TIMER_SLACK);
         let mut was_paused = false;
-        let mut scheduling = SchedulingMonitor::start();
+        let (mut scheduling, mut next_measurement) = (SchedulingMonitor::start(), self.clock.read_time());
         self.priority.get_or_init(ThreadPriority::get_current);
         while !self.is_stopping {
             self.store_peer_changes();
@@ -193,11 +195,13 @@ impl Engine {
                 }
                 result => result?,
             }
-            if timeout != Some(Duration::ZERO) {
+            let now = self.clock.read_time();
+            // A timer may start a round of loop detection, which needs the current queue.
+            if timeout != Some(Duration::ZERO) && (events.is_empty() || now >= next_measurement) {
                 scheduling.measure_run_queue();
+                next_measurement = now + RUN_QUEUE_INTERVAL;
             }
             self.scheduling_delay = scheduling.queue_delay;
-            let now = self.clock.read_time();
             let run_queue = RunQueue { delay: scheduling.queue_delay, length: scheduling.queue_length };
             self.node.handle_wakeup(now, now - idle_start, run_queue);
             self.handle_inputs(&events, std::mem::take(&mut was_paused))?;
