@@ -5,6 +5,9 @@ use std::marker::PhantomData;
 use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
+/// Enough for most entries and messages, which would otherwise take five reallocations.
+const INITIAL_CAPACITY: usize = 256;
+
 /// Bytes are not the binary form of the expected type.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed binary value: {0}")]
@@ -12,7 +15,9 @@ pub struct DecodeError(String);
 
 /// Returns the binary form of `value`, which frames, hashes and stores use.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_vec(value).expect("protocol types serialize without error")
+    let mut bytes = Vec::with_capacity(INITIAL_CAPACITY);
+    postcard::to_extend(value, &mut bytes).expect("protocol types serialize without error");
+    bytes
 }
 
 /// Parses the result of [`encode`].
