@@ -17,6 +17,7 @@ use sinbrook_engine::transport::PeerTable;
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_platform::descriptors::{MIN_FILE_LIMIT, get_file_limit, raise_open_file_limit};
 use sinbrook_platform::files::{read_text_file, remove_temporary_files};
+use sinbrook_platform::memory::map_code_in_huge_pages;
 use sinbrook_platform::scheduling::ThreadPriority;
 use sinbrook_platform::signals::{handle_file_size_signal, watch_isolation_signals, watch_stop_signals};
 use sinbrook_protocol::{Node, Signer};
@@ -115,6 +116,7 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<(), RunErr
         true => retry_until_released(|| lock_directory(data_directory), is_in_use)?,
         false => return Err(ConfigError::NotInitialized(data_directory.into()).into()),
     };
+    map_code_in_huge_pages();
     remove_temporary_files(data_directory);
     set_temporary_directory(data_directory)?;
     raise_open_file_limit()?;
