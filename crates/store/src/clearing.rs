@@ -45,6 +45,12 @@ impl ClearingHours {
 
 /// Returns the name or else the offset of the time zone of the clearing hours. Without any setting it is UTC.
 pub fn get_time_zone_name() -> Result<String, String> {
+    // `jiff` would first list all files of the time zone database, which takes milliseconds.
+    if let (None, Ok(path)) = (std::env::var_os("TZ"), std::fs::read_link("/etc/localtime"))
+        && let Some((_, name)) = path.to_string_lossy().rsplit_once("zoneinfo/")
+    {
+        return Ok(name.into());
+    }
     match (TimeZone::try_system(), std::env::var_os("TZ")) {
         (Ok(zone), _) => {
             Ok(zone.iana_name().map_or_else(|| ZonedDateTime::now().strftime("UTC%:z").to_string(), Into::into))
