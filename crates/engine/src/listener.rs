@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::TryFutureExt;
+use futures_util::{FutureExt, TryFutureExt};
 use sinbrook_platform::descriptors::{SocketKind, check_descriptor, get_file_limit, is_limit_error, report_limit};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -20,30 +21,34 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Tasks of which only a bounded number run at once.
 struct TaskQueue {
+    /// Oldest first. Some may have finished.
     tasks: VecDeque<(Instant, JoinHandle<()>)>,
+    permits: Arc<Semaphore>,
     max_count: usize,
 }
 
 impl TaskQueue {
     /// Each task holds a socket, so `max_count` is lowered to an eighth of the limit of open files.
     fn new(max_count: usize) -> Self {
-        Self { tasks: VecDeque::new(), max_count: (get_file_limit() / 8).clamp(1, max_count as u64) as usize }
+        let max_count = (get_file_limit() / 8).clamp(1, max_count as u64) as usize;
+        Self { tasks: VecDeque::new(), permits: Semaphore::new(max_count).into(), max_count }
     }
 
     /// Starts `task` once there is room.
     async fn spawn_task(&mut self, task: impl Future<Output = ()> + Send + 'static) {
         while self.tasks.pop_front_if(|(_, task)| task.is_finished()).is_some() {}
-        if self.tasks.len() == self.max_count {
+        if self.tasks.len() >= 2 * self.max_count {
             self.tasks.retain(|(_, task)| !task.is_finished());
         }
-        if self.tasks.len() == self.max_count
-            && let Some((started_at, mut oldest_task)) = self.tasks.pop_front()
-            && timeout_at(started_at + EVICTION_AGE, &mut oldest_task).await.is_err()
+        if self.permits.available_permits() == 0
+            && let Some((started_at, oldest_task)) = self.tasks.front()
+            && timeout_at(*started_at + EVICTION_AGE, self.permits.acquire()).await.is_err()
         {
             oldest_task.abort();
         }
+        let permit = self.permits.clone().acquire_owned().await;
         // The box frees the task's state when it ends, although its handle stays in the queue.
-        self.tasks.push_back((Instant::now(), tokio::spawn(Box::pin(task))));
+        self.tasks.push_back((Instant::now(), tokio::spawn(Box::pin(task).map(|()| drop(permit)))));
     }
 }
 
