@@ -18,8 +18,7 @@ const MAX_THREAD_COUNT: usize = 8;
 
 /// The engine thread is a member, so it does the items that no worker has started, and waits only for started ones.
 static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
-    // The storage thread needs one core.
-    let thread_count = (thread::available_parallelism().ok()?.get() - 1).min(MAX_THREAD_COUNT);
+    let thread_count = thread::available_parallelism().ok()?.get().min(MAX_THREAD_COUNT);
     let builder = ThreadPoolBuilder::new().num_threads(thread_count).thread_name(|_| "worker".into());
     (thread_count > 1).then(|| builder.use_current_thread().build().ok())?
 });
