@@ -106,7 +106,7 @@ impl Endpoint {
                 Err(ForwardError::NotConnected) if called_at.elapsed() >= CALLBACK_TIMEOUT => {
                     Err(ForwardError::NoCallback)
                 }
-                result => result.map(|()| (split_stream(stream).0, is_host)),
+                result => result.map(|()| (split_stream(stream).0.socket, is_host)),
             })
         };
         Ok(exchange.await.map_err(convert_relay_error)?.map_err(DisconnectionCause::from)?)
@@ -116,7 +116,7 @@ impl Endpoint {
         let _suspension = ThreadPriority::suspend_boost();
         // TLS sends no server name that is an IP address.
         let server_name = ServerName::from(Ipv4Addr::UNSPECIFIED);
-        let mut stream = timeout(HANDSHAKE_TIMEOUT, connector.connect(server_name, socket)).await??.into();
+        let mut stream = timeout(HANDSHAKE_TIMEOUT, connector.connect(server_name, socket.into())).await??.into();
         timeout(HANDSHAKE_TIMEOUT, self.identify_peer(&mut stream)).await?.map(|peer| (stream, peer))
     }
 }

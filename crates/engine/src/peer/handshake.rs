@@ -14,13 +14,14 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::endpoint::Endpoint;
+use super::handshake_socket::HandshakeSocket;
 use super::messages::{
     AdmissionRequest, AdmissionResult, DialError, HANDSHAKE_TIMEOUT, KEY_REFUSAL, Peer, Stream, read_message,
     split_stream, write_message,
 };
 use super::{socket, tls};
 use crate::listener::{accept_connections, admit_connections};
-use crate::transport::{Connection, ConnectionPath, DialTarget, DisconnectionCause};
+use crate::transport::{Connection, ConnectionPath, DialTarget, DisconnectionCause, Selection};
 
 const MAX_INBOUND_HANDSHAKES: usize = 256;
 
@@ -76,7 +77,7 @@ impl Endpoint {
         let mut deadline = started_at + HANDSHAKE_TIMEOUT;
         timeout_at(deadline, self.wait_until_reachable()).await?;
         let _suspension = ThreadPriority::suspend_boost();
-        let mut stream = Stream::from(timeout_at(deadline, self.acceptor.accept(stream)).await??);
+        let mut stream = Stream::from(timeout_at(deadline, self.acceptor.accept(stream.into())).await??);
         if stream.get_ref().1.alpn_protocol() == Some(tls::FIRST_PROTOCOL) {
             return timeout_at(deadline, self.refuse_first_protocol(&mut stream)).await?;
         }
@@ -180,14 +181,18 @@ impl Endpoint {
             Side::Sequencer => None,
             Side::Follower => Some(read_message(&mut stream).await?),
         };
-        let (socket, tls) = split_stream(stream);
-        let socket = mio::net::TcpStream::from_std(socket.into_std()?);
-        self.engine.attach_connection(
-            link,
-            peer.signing_key,
-            instance,
-            Box::new(Connection::new(socket, tls, selection, path)),
-        );
+        self.engine.attach_connection(link, peer.signing_key, instance, into_connection(stream, selection, path)?);
         Ok(())
     }
+}
+
+/// Returns the connection that continues `stream`, with everything that the handshake has read ahead.
+pub(super) fn into_connection(
+    stream: Stream,
+    selection: Option<Selection>,
+    path: ConnectionPath,
+) -> io::Result<Box<Connection>> {
+    let (HandshakeSocket { socket, partial_record }, tls) = split_stream(stream);
+    let socket = mio::net::TcpStream::from_std(socket.into_std()?);
+    Connection::new(socket, tls, partial_record, selection, path).map(Box::new)
 }

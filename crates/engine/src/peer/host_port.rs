@@ -42,11 +42,11 @@ pub async fn accept_hosted_calls(
         let (acceptor, pass_socket) = (acceptor.clone(), pass_socket.clone());
         let answer_call = async move {
             configure_stream(&socket)?;
-            let mut stream = Stream::from(acceptor.accept(socket).await?);
+            let mut stream = Stream::from(acceptor.accept(socket.into()).await?);
             let AdmissionRequest::Forward { target_key } = read_message(&mut stream).await? else { return Ok(()) };
             // The caller sends nothing more until it has the result, and the firm nothing before the caller.
             let result: ForwardResult =
-                pass_socket(target_key, stream.get_ref().0).map_err(|error| match error.kind() {
+                pass_socket(target_key, &stream.get_ref().0.socket).map_err(|error| match error.kind() {
                     ErrorKind::WouldBlock => ForwardError::NoCallback,
                     _ => ForwardError::NotConnected,
                 });

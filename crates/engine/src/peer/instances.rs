@@ -54,7 +54,7 @@ impl Endpoint {
             return Ok(());
         }
         let wait_for_end = async {
-            while !stream.get_ref().0.ready(Interest::READABLE).await?.is_read_closed() {
+            while !stream.get_ref().0.socket.ready(Interest::READABLE).await?.is_read_closed() {
                 sleep(CHALLENGE_POLL_INTERVAL).await;
             }
             Err(io::Error::other("the handshake is of an earlier run of the peer"))

@@ -31,7 +31,7 @@ pub async fn fetch_locator(identity: &Identity, address: &str) -> io::Result<(Pu
                 write_message(&mut stream, &AdmissionRequest::Forward { target_key }).await?;
                 let result = read_message::<ForwardResult>(&mut stream).await?;
                 result.map_err(|error| io::Error::other(DisconnectionCause::from(error).to_string()))?;
-                split_stream(stream).0
+                split_stream(stream).0.socket
             }
             None => TcpStream::connect(address).await?,
         };
@@ -49,7 +49,7 @@ async fn start_tls(
     socket: TcpStream,
 ) -> io::Result<(Stream, PublicKey)> {
     let server_name = ServerName::from(socket.peer_addr()?.ip());
-    let mut stream = TlsConnector::from(config.clone()).connect(server_name, socket).await?.into();
+    let mut stream = TlsConnector::from(config.clone()).connect(server_name, socket.into()).await?.into();
     let (_, introduction) = Introduction::new(identity).exchange(&mut stream).await?;
     Ok((stream, introduction.first_key))
 }

@@ -11,9 +11,9 @@ use sinbrook_protocol::ledger::SignedHead;
 use sinbrook_protocol::node::{InstanceId, KeyStatus};
 use sinbrook_protocol::{Digest, PublicKey, wire};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
+use super::handshake_socket::HandshakeSocket;
 use crate::transport::{DisconnectionCause, ForwardError, LENGTH_BYTES, decode_length, encode_message};
 
 /// Bounds each round trip of a dialing node, and the whole handshake of a stranger at a listener.
@@ -29,7 +29,7 @@ pub(super) const KEY_REFUSAL: &str =
     "it has blocked the key of this node, or must approve it with `sinbrook approve-key`";
 
 /// A connection during its handshake.
-pub type Stream = TlsStream<TcpStream>;
+pub type Stream = TlsStream<HandshakeSocket>;
 
 /// Why the dialing node may connect.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -116,14 +116,16 @@ impl From<io::Error> for DialError {
 }
 
 /// Returns the socket and the TLS state of `stream`.
-pub(super) fn split_stream(stream: Stream) -> (TcpStream, rustls::Connection) {
+pub(super) fn split_stream(stream: Stream) -> (HandshakeSocket, rustls::Connection) {
     match stream {
         TlsStream::Client(stream) => into_parts(stream.into_inner()),
         TlsStream::Server(stream) => into_parts(stream.into_inner()),
     }
 }
 
-fn into_parts((socket, tls): (TcpStream, impl Into<rustls::Connection>)) -> (TcpStream, rustls::Connection) {
+fn into_parts(
+    (socket, tls): (HandshakeSocket, impl Into<rustls::Connection>),
+) -> (HandshakeSocket, rustls::Connection) {
     (socket, tls.into())
 }
 

@@ -15,6 +15,7 @@ mod connector;
 mod dialer;
 mod endpoint;
 mod handshake;
+mod handshake_socket;
 mod host_port;
 mod instances;
 mod introduction;
@@ -29,7 +30,7 @@ mod relay_calls;
 mod slow_hosts;
 mod socket;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 pub mod tls;
 
 pub use dialer::run_dialer;

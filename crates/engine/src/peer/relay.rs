@@ -103,12 +103,12 @@ impl Endpoint {
         caller_key: PublicKey,
         target_key: PublicKey,
     ) -> io::Result<()> {
-        let result = self.start_session(stream.get_ref().0, caller_key, target_key).await;
+        let result = self.start_session(&stream.get_ref().0.socket, caller_key, target_key).await;
         write_message(&mut stream, &result.as_ref().map(drop)).await?;
         let Ok((session, Callback { socket: mut target_socket, signing_key: target_signing_key, .. })) = result else {
             return Ok(());
         };
-        let mut caller_socket = split_stream(*{ stream }).0;
+        let mut caller_socket = split_stream(*{ stream }).0.socket;
         let ((caller_source, caller_sink), (target_source, target_sink)) =
             (caller_socket.split(), target_socket.split());
         let is_refused = |local_settings: &LocalSettings| {
@@ -164,6 +164,6 @@ impl Endpoint {
         let (mut stream, _, relay_address) = self.connect_any(addresses, relay_key).await?;
         write_message(&mut stream, &AdmissionRequest::Callback { call_id }).await?;
         let path = ConnectionPath::Callback { relay_key, relay_address: relay_address.into() };
-        Ok(self.accept_peer(split_stream(stream).0, path, Some(call.caller_key)).await?)
+        Ok(self.accept_peer(split_stream(stream).0.socket, path, Some(call.caller_key)).await?)
     }
 }

@@ -53,7 +53,7 @@ impl Relay {
         if let Some(sender) =
             self.lock_state().waiting_calls.remove(&(call_id & !UNKNOWN_CALLER_FLAG, partner.first_key))
         {
-            let (socket, is_caller_unknown) = (split_stream(stream).0, call_id & UNKNOWN_CALLER_FLAG != 0);
+            let (socket, is_caller_unknown) = (split_stream(stream).0.socket, call_id & UNKNOWN_CALLER_FLAG != 0);
             sender.send(Callback { socket, signing_key: partner.signing_key, is_caller_unknown }).ok();
         }
     }

@@ -9,7 +9,10 @@ use rustls::{ClientConfig, ClientConnection, ServerConnection};
 use sinbrook_protocol::ledger::Rejection;
 use sinbrook_protocol::wire::{Frame, LedgerMessage, MAX_FRAME_BYTES, Message};
 use sinbrook_protocol::{Identity, Signer};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use super::handshake::into_connection;
+use super::messages::{Stream, read_message, write_message};
 use super::tls;
 use crate::transport::{Connection, ConnectionPath, Packet, Selection};
 
@@ -30,15 +33,21 @@ fn run_handshake(client_config: ClientConfig, listener: &Identity) -> [(TcpStrea
     [(outbound, client.into()), (inbound, server.into())]
 }
 
-/// Returns the dialing and the listening end.
-fn connect_pair(selection: Option<Selection>) -> [Connection; 2] {
+/// Returns the sockets and TLS states of the dialing and the listening end.
+pub fn connect_tls_pair() -> [(TcpStream, rustls::Connection); 2] {
     let [dialer, listener] = [[1; 32], [2; 32]].map(Identity::from_seed);
     let ends = run_handshake(tls::build_configs(&dialer).0, &listener);
     assert_eq!(tls::get_peer_key(&ends[0].1), Ok(listener.get_public_key()));
     assert_eq!(tls::get_peer_key(&ends[1].1), Ok(dialer.get_public_key()));
-    ends.map(|(socket, tls)| {
+    ends
+}
+
+/// Returns the dialing and the listening end.
+fn connect_pair(selection: Option<Selection>) -> [Connection; 2] {
+    connect_tls_pair().map(|(socket, tls)| {
         socket.set_nonblocking(true).unwrap();
-        Connection::new(mio::net::TcpStream::from_std(socket), tls, selection, ConnectionPath::Accepted)
+        Connection::new(mio::net::TcpStream::from_std(socket), tls, Vec::new(), selection, ConnectionPath::Accepted)
+            .unwrap()
     })
 }
 
@@ -90,6 +99,32 @@ fn reassembles_frames_from_reads_of_any_size() {
     }
     let large_frames = [MAX_FRAME_BYTES - 100, 5, MAX_FRAME_BYTES - 100].map(build_frame);
     assert!(transfer_frames(&large_frames, 1 << 18).unwrap() == large_frames);
+}
+
+#[tokio::test]
+async fn keeps_the_whole_and_the_partial_records_that_the_handshake_has_read_ahead() {
+    let (client_config, server_config) = tls::build_configs(&Identity::from_seed([1; 32]));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let outbound = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let (inbound, address) = listener.accept().await.unwrap();
+    let (client, server) = tokio::join!(
+        TlsConnector::from(Arc::new(client_config)).connect(address.ip().into(), outbound.into()),
+        TlsAcceptor::from(Arc::new(server_config)).accept(inbound.into())
+    );
+    let (mut sender, mut receiver) = (Stream::from(client.unwrap()), Stream::from(server.unwrap()));
+    // One read of rustls ends within the last frame.
+    let frames = [1, 100, 10_000].map(build_frame);
+    for frame in &frames {
+        write_message(&mut sender, frame).await.unwrap();
+    }
+    let mut received = vec![read_message::<Packet>(&mut receiver).await.unwrap()];
+    let mut connection = into_connection(receiver, None, ConnectionPath::Accepted).unwrap();
+    let deadline = Instant::now() + EVENT_TIMEOUT;
+    while received.len() < frames.len() && Instant::now() < deadline {
+        connection.read_socket(&mut [0; 1000]).unwrap();
+        connection.drain_packets(|packet| received.push(packet)).unwrap();
+    }
+    assert!(received == frames);
 }
 
 /// The socket is polled edge-triggered, so input would stay unread after a wrong `false`.

@@ -57,6 +57,7 @@ pub fn build_configs(identity: &Identity) -> (ClientConfig, ServerConfig) {
     server.alpn_protocols.push(FIRST_PROTOCOL.into());
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;
+    (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
     (client, server)
 }
 

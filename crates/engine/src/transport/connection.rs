@@ -1,5 +1,6 @@
 //! An admitted connection, which the engine reads and writes without blocking.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,7 @@ use sinbrook_protocol::wire::{self, MAX_FRAME_BYTES};
 use sinbrook_protocol::{PublicKey, Time};
 use sinbrook_store::address::parse_relayed_address;
 
+use super::records::RecordLayer;
 use super::{Packet, Selection};
 
 /// The size of the length that precedes each message.
@@ -58,7 +60,11 @@ impl ConnectionPath {
 /// A TLS connection whose socket is polled edge-triggered.
 pub struct Connection {
     socket: TcpStream,
-    tls: rustls::Connection,
+    records: RecordLayer,
+    /// The peer has started the handshake.
+    is_inbound: bool,
+    /// The records that the socket has not taken yet.
+    unsent: VecDeque<u8>,
     /// How it was made.
     pub path: ConnectionPath,
     /// The end of its handshake.
@@ -81,24 +87,28 @@ pub struct Connection {
 impl Connection {
     pub(crate) fn new(
         socket: TcpStream,
-        mut tls: rustls::Connection,
+        tls: rustls::Connection,
+        partial_record: Vec<u8>,
         selection: Option<Selection>,
         path: ConnectionPath,
-    ) -> Self {
-        tls.set_buffer_limit(Some(MAX_UNSENT_BYTES));
-        Self {
+    ) -> io::Result<Self> {
+        let is_inbound = matches!(tls, rustls::Connection::Server(_));
+        let (records, plaintext) = RecordLayer::new(tls, partial_record)?;
+        Ok(Self {
             socket,
-            tls,
+            records,
+            is_inbound,
+            unsent: VecDeque::new(),
             path,
             started_at: Instant::now(),
             silent_round_count: 0,
             last_round_at: read_wall_clock(),
             unreported_byte_count: 0,
-            plaintext: Vec::new(),
+            plaintext,
             selection,
             is_closing: false,
             announcements_end: Instant::now(),
-        }
+        })
     }
 
     /// Returns the socket, for registration.
@@ -115,7 +125,7 @@ impl Connection {
         match self.selection.zip(current.selection) {
             Some((selection, current_selection)) => selection.supersedes(current_selection),
             None if !self.is_relayed() && current.is_relayed() => true,
-            None => matches!(self.tls, rustls::Connection::Server(_)),
+            None => self.is_inbound,
         }
     }
 
@@ -147,23 +157,27 @@ impl Connection {
     /// Encrypts `message` for the next [`Connection::flush`]. `buffer` is scratch space.
     pub fn queue_message(&mut self, message: &impl Serialize, buffer: &mut Vec<u8>) -> io::Result<()> {
         encode_message(message, buffer);
-        let result = self.tls.writer().write_all(buffer);
-        result.map_err(|_| io::Error::other(format!("the peer left {MAX_UNSENT_BYTES} bytes unread")))
+        if self.unsent.len() + buffer.len() > MAX_UNSENT_BYTES {
+            return Err(io::Error::other(format!("the peer left {MAX_UNSENT_BYTES} bytes unread")));
+        }
+        self.records.encrypt_bytes(buffer, &mut self.unsent)
     }
 
     /// Returns whether [`Connection::flush`] has work.
     pub fn has_unsent_bytes(&self) -> bool {
-        self.tls.wants_write()
+        !self.unsent.is_empty()
     }
 
     /// Writes as much as the socket takes.
     pub fn flush(&mut self) -> io::Result<()> {
-        while self.tls.wants_write() {
-            match self.tls.write_tls(&mut self.socket) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                result => result?,
-            };
+        while self.has_unsent_bytes() {
+            match self.socket.write(self.unsent.as_slices().0) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                result => drop(self.unsent.drain(..result?)),
+            }
         }
+        // An idle link holds no buffer.
+        self.unsent = VecDeque::new();
         Ok(())
     }
 
@@ -182,25 +196,9 @@ impl Connection {
         if byte_count > 0 {
             (self.silent_round_count, self.unreported_byte_count) = (0, self.unreported_byte_count + byte_count);
         }
-        let mut ciphertext = &buffer[..byte_count];
-        if ciphertext.is_empty() || !self.tls.wants_read() {
-            self.decrypt_records()?;
-        }
-        while !ciphertext.is_empty() {
-            if self.tls.read_tls(&mut ciphertext)? == 0 {
-                return Err(ErrorKind::UnexpectedEof.into());
-            }
-            self.decrypt_records()?;
-        }
+        self.records.decrypt_bytes(&mut buffer[..byte_count], &mut self.plaintext)?;
         // A short read has emptied the socket, which saves the read that would return `WouldBlock`.
         Ok(byte_count == buffer.len() || (byte_count > 0 && (self.is_closing || !SHORT_READ_REARMS_SOCKET)))
-    }
-
-    fn decrypt_records(&mut self) -> io::Result<()> {
-        let state = self.tls.process_new_packets().map_err(io::Error::other)?;
-        let start = self.plaintext.len();
-        self.plaintext.resize(start + state.plaintext_bytes_to_read(), 0);
-        self.tls.reader().read_exact(&mut self.plaintext[start..])
     }
 
     /// Passes every whole packet that has been read to `handle_packet`.

@@ -164,7 +164,7 @@ async fn read_connection(
     let socket = TcpStream::connect(hub_address).await?;
     socket.set_nodelay(true)?;
     let connector = tokio_rustls::TlsConnector::from(Arc::new(build_configs(identity).0));
-    let mut stream = Stream::from(connector.connect(Ipv4Addr::UNSPECIFIED.into(), socket).await?);
+    let mut stream = Stream::from(connector.connect(Ipv4Addr::UNSPECIFIED.into(), socket.into()).await?);
     write_message(&mut stream, &AdmissionRequest::Trustline { credential: None, instance }).await?;
     read_message::<Result<(), String>>(&mut stream).await?.map_err(io::Error::other)?;
     let hub_instance: Result<InstanceId, DuplicateProof> = read_message(&mut stream).await?;
