@@ -11,7 +11,7 @@ use futures_util::FutureExt;
 use futures_util::future::select;
 use sinbrook_engine::event_loop::{Engine, EngineError};
 use sinbrook_engine::invitation::Invitations;
-use sinbrook_engine::peer::{self, Endpoint, Relay};
+use sinbrook_engine::peer::{self, Endpoint, PeerRuntime, Relay};
 use sinbrook_engine::settings_store::SettingsStore;
 use sinbrook_engine::transport::PeerTable;
 use sinbrook_formats::calendar::read_wall_clock;
@@ -154,7 +154,9 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: &RunOp
     let (local_settings, peer_list) = load_settings(&mut store, &config)?;
     let schedule = config.get_clearing_schedule(&local_settings);
     schedule.hours.map(|_| sinbrook_store::clearing::get_time_zone_name()).transpose().map_err(io::Error::other)?;
-    let peer_listener = config.listen_address.map(|address| bind_port("listen_address", address)).transpose()?;
+    let peer_runtime = PeerRuntime::start(peer_list.get_records().len())?;
+    let bind_peer_port = |address| peer_runtime.run_in_context(|| bind_port("listen_address", address));
+    let peer_listener = config.listen_address.map(bind_peer_port).transpose()?;
     let api_listener = bind_port("api_address", config.api_address)?;
 
     let public_key = identity.get_public_key();
@@ -198,13 +200,13 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: &RunOp
     let service = Service::start(config, data_directory, identity.clone(), endpoint.clone(), recovery_events).await;
     let mut state = AppState::new(service.clone());
     tokio::spawn(endpoint.clone().dial_own_addresses());
-    tokio::spawn(peer::run_dialer(dial_requests, endpoint.clone()));
+    peer_runtime.spawn(peer::run_dialer(dial_requests, endpoint.clone()));
     if options.is_supervised {
         let endpoint = endpoint.clone();
         tokio::spawn(watch_isolation_signals(move |is_isolated| endpoint.set_isolated(is_isolated))?);
     }
     if let Some(listener) = peer_listener {
-        tokio::spawn(endpoint.clone().accept_peers(listener));
+        peer_runtime.spawn(endpoint.clone().accept_peers(listener));
     }
     let (client_sender, passed_clients) = create_client_queue();
     state.host = options.hosting.as_ref().map(|hosting| HostChannel::open(hosting, &endpoint)).transpose()?;

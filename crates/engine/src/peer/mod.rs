@@ -27,6 +27,7 @@ mod quota;
 mod race;
 mod relay;
 mod relay_calls;
+mod runtime;
 mod slow_hosts;
 mod socket;
 #[cfg(test)]
@@ -38,4 +39,5 @@ pub use endpoint::Endpoint;
 pub use host_port::{HostConnector, accept_hosted_calls};
 pub use locator::fetch_locator;
 pub use relay_calls::Relay;
+pub use runtime::PeerRuntime;
 pub use socket::{bind_listener, configure_stream};
