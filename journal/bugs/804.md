@@ -1,6 +1,6 @@
 # A dishonest neighbour aborts an edge, saves a refused document, hides entries or backdates invoices
 
-**Status:** The refused document is fixed, and backdating is bounded except in the catch-up after a lost disk, which is open. An old prefix ends no earlier than the
+**Status:** The refused document is fixed, and backdating is bounded. An old prefix ends no earlier than the
 [recovery record](../recovery-record.md). The aborted edge is a [documented outcome](../split-attribution.md#second-reading-of-the-proofs).
 
 **Found by:** The documents (by models).
@@ -38,5 +38,17 @@ Every release that can still connect returns the follower's signature after a lo
 signature, and for a log whose loss the follower knows of: a sequencer that has itself come back from a record may lack the signature.
 `sequencer_cannot_backdate_invoices_in_the_first_catch_up_of_a_run` passes. A restart no longer accepts a refused batch; a restore does.
 
-The follower writes each batch before it can compare the hash of that signature, so a liar can still replace the lost entries by backdated ones.
-`sequencer_cannot_backdate_the_entries_that_it_returns_to_a_lost_disk` is expected to fail. Closing that takes a first pass that only hashes them, and the signature in every record.
+## After a lost disk
+
+The follower wrote each batch before it could compare the hash of that signature, so a liar could replace the lost entries by backdated ones, or withhold the signature.
+
+**Fix:** Every entry is checked. At the first one that fails a check of its time, its approval or its refusal, the follower hashes the rest up to the signed head, and
+keeps each hash. On the next connection, exactly those entries are exempt. Its acknowledgements meanwhile have no signature, so the liar gains none, and no message changes.
+
+**What no design avoids:** A sequencer that has come back from a part of its record has no signature of that part, and a node that has replaced its key may be unable to check
+one. A liar can send what the first sends, and the follower has nothing else. Refusing would lose saved invoices. So the follower accepts, and lists `lost_entries` before the
+first entry, which the liar cannot avoid by ending the connection.
+
+**Test:** `sequencer_cannot_backdate_the_entries_that_it_returns_to_a_lost_disk`, whose first case was expected to fail. `lost_disk_gets_the_approved_invoices_of_past_days_back` is the honest case.
+
+**Cost:** A follower that needs more than two approval limits of past days from its peer, and not from its record, receives those entries twice, and keeps 32 bytes for each meanwhile.

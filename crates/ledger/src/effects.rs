@@ -58,6 +58,8 @@ pub enum LedgerEffect {
     Send(ConnectionId, LedgerMessage),
     /// The follower's log is durable, so it can announce its head.
     SendHello(ConnectionId),
+    /// End the connection, so that the next one repeats the catch-up.
+    Reconnect(ConnectionId),
     /// The outbox may have more documents than one turn has sent.
     ResumeSending(ConnectionId),
     /// Both ends have the same log.

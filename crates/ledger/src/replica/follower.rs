@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::history::StoredHistory;
 use super::lost_rejections::LostRejections;
+use super::past_approvals::PastApprovals;
 use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
 use crate::{
     Authenticator, Effects, Entry, Head, LedgerEffect, LedgerMessage, LiftId, Operation, Origin, Rejection,
@@ -90,19 +91,29 @@ impl Replica {
         let mut accepted = Vec::with_capacity(entries.len());
         let mut lost_rejections = LostRejections::default();
         let mut past_approvals = self.past_approvals;
-        for entry in entries {
-            let result = self.check_authenticity(&entry, clocks, effects).and_then(|()| {
+        for (index, entry) in entries.iter().enumerate() {
+            let objection = self.check_booking_time(entry, clocks).and(self.check_revocation(entry));
+            let result = self.check_authenticity(entry, effects).and_then(|()| {
                 let find_document =
                     |key: &_| batch_documents.get(key).cloned().or_else(|| effects.find_document(link, key));
                 let mut history = StoredHistory::new(effects, link, find_document);
-                lost_rejections.inspect_entry(self, &entry, &mut history);
-                let applied = self.record.state.apply(&entry, &mut history)?;
-                if !self.has_lost_disk && self.record.state.head.entry_count > self.lost_entry_count {
-                    past_approvals.count_entry(&entry, applied, &self.record.state, clocks)?;
-                }
-                Ok(applied)
+                lost_rejections.inspect_entry(self, entry, &mut history);
+                Ok(self.record.state.apply(entry, &mut history)?)
             });
             let applied = result.inspect_err(|_| self.record.state = original_state.clone())?;
+            if self.signed_log.as_ref().is_some_and(|log| log.contains(self.record.state.head)) {
+                past_approvals = PastApprovals::default();
+            } else if let Err(violation) = objection.and_then(|()| match self.has_unproven_loss {
+                true => Ok(()),
+                false => past_approvals.count_entry(entry, applied, &self.record.state, clocks),
+            }) {
+                self.record.state = original_state;
+                let (start, log) = (self.record.state.head, self.signed_log.as_mut());
+                let may_be_signed =
+                    log.is_some_and(|log| log.start_hashing(start, start.entry_count + index as u64 + 1));
+                return if may_be_signed { self.hash_entries(&entries, effects) } else { Err(violation) };
+            }
+            let entry = entry.clone();
             let debts_effect = self.is_synced().then(|| self.build_debts_effect(&entry, applied));
             let Head { entry_count: sequence, hash } = self.record.state.head;
             let stored = StoredEntry { sequence, hash, entry, is_held: applied.is_held, sequencer_signature: None };
@@ -133,10 +144,8 @@ impl Replica {
     }
 
     /// Checks that whatever `entry` attributes to this node carries its code.
-    fn check_authenticity(&self, entry: &Entry, clocks: Clocks, effects: &dyn Effects) -> Result<(), Violation> {
-        self.check_booking_time(entry, clocks)?;
+    fn check_authenticity(&self, entry: &Entry, effects: &dyn Effects) -> Result<(), Violation> {
         self.check_key_policy(entry, effects)?;
-        self.check_revocation(entry)?;
         // Earlier rules would let a set-off pass this node's holds.
         let is_upgrade = matches!(entry.operation, Operation::Upgrade { .. });
         if self.is_synced() && !self.needs_peer_upgrade() && entry.rules < self.get_entry_rules() && !is_upgrade {

@@ -27,6 +27,7 @@ mod rollback;
 mod sending;
 mod sequencer;
 mod set_offs;
+mod signed_log;
 mod statements;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -52,6 +53,7 @@ pub(crate) use refusals::MAX_REPORTED_REFUSALS;
 pub use refusals::RefusedProposal;
 use sequencer::TailEntry;
 use set_offs::SetOffRetry;
+use signed_log::SignedLog;
 
 /// The most entries in one [`LedgerMessage::Entries`].
 pub const MAX_BATCH_ENTRIES: usize = 128;
@@ -128,8 +130,9 @@ pub struct Replica {
     pub has_appended: bool,
     /// The trustline has been synced in this run.
     pub has_caught_up: bool,
-    /// The node knows that this log comes from an old or empty disk, and it has not caught up since.
-    pub has_lost_disk: bool,
+    /// This follower has lost entries, and the sequencer cannot prove which: it has lost its disk too, or this node has
+    /// replaced the key that signed them.
+    pub has_unproven_loss: bool,
     /// The last connection that has ended was not synced by then.
     pub has_interrupted_catch_up: bool,
     /// The last comparison found that neither log continues the other.
@@ -144,8 +147,8 @@ pub struct Replica {
     is_past_cut_off: bool,
     /// Loop detection has been told that this end refuses new restores.
     has_stopped_restores: bool,
-    /// The length of a log that this follower has signed, as the sequencer has proved.
-    lost_entry_count: u64,
+    /// What this follower has signed and lost, as the sequencer has proved.
+    signed_log: Option<Box<SignedLog>>,
     connection: ConnectionId,
     phase: Phase,
     key_policy: Option<Box<KeyPolicy>>,
@@ -188,7 +191,7 @@ impl Replica {
             is_dirty: false,
             has_appended: false,
             has_caught_up: false,
-            has_lost_disk: false,
+            has_unproven_loss: false,
             has_interrupted_catch_up: false,
             has_conflict: false,
             is_blocked_by_peer: false,
@@ -196,7 +199,7 @@ impl Replica {
             is_restored: false,
             is_past_cut_off: false,
             has_stopped_restores: false,
-            lost_entry_count: 0,
+            signed_log: None,
             connection: ConnectionId { link, generation: 0 },
             phase: Phase::Disconnected,
             key_policy: None,
@@ -267,6 +270,7 @@ impl Replica {
     pub fn handle_connected(&mut self, effects: &mut dyn Effects) {
         self.phase = Phase::Connected;
         self.trace.take_if(|trace| !trace.is_complete());
+        self.signed_log.iter_mut().for_each(|log| log.stop_hashing());
         if self.side == Side::Follower {
             effects.emit_when_durable(LedgerEffect::SendHello(self.connection));
         }
@@ -332,6 +336,9 @@ impl Replica {
                 (self.precedence.received, self.set_off_retry) = (precedence, None);
                 Ok(())
             }
+            (Follower, Phase::CatchingUp, LedgerMessage::Entries { entries, .. }) if self.is_hashing() => {
+                self.hash_entries(&entries, effects)
+            }
             (Follower, Phase::CatchingUp, LedgerMessage::Fetch { first_sequence }) => {
                 self.answer_fetch(first_sequence, effects)
             }
@@ -362,7 +369,7 @@ impl Replica {
     /// Completes [`LedgerEffect::Synced`].
     pub fn finish_sync(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
         (self.phase, self.has_caught_up, self.has_conflict) = (Phase::Synced, true, false);
-        self.has_lost_disk = false;
+        (self.has_unproven_loss, self.signed_log) = (false, None);
         if self.side == Side::Sequencer {
             self.report_precedence(effects);
             let head = self.record.state.head;

@@ -3,8 +3,8 @@
 //! The log counts approvals by booking date, so a sequencer could date each invoice on another past day. A slow clock
 //! also gives past dates, but at most two of them in 24 hours. The follower therefore counts by its own clock.
 //!
-//! The history that returns to an old disk looks the same. So the entries that the follower has signed before are exempt,
-//! and all those of the catch-up after a loss that it knows of.
+//! The history that returns to an old disk looks the same. So the entries that the follower has
+//! [signed before](super::signed_log) are exempt, and all those of a catch-up in which the sequencer cannot prove them.
 
 use std::time::Duration;
 
@@ -61,7 +61,7 @@ impl PastApprovals {
         if self.earlier_share + self.get_share() > MAX_DAY_COUNT * FULL_SHARE {
             return Err(Violation(format!(
                 "invoices up to {:?} are dated on past days, and use more than {MAX_DAY_COUNT} daily approval limits at \
-                 once. Their debtor can block the issuer, or back up and restore its own node to accept them",
+                 once. Their debtor can block the issuer",
                 document.number
             )));
         }

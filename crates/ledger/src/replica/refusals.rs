@@ -86,10 +86,7 @@ impl Replica {
     }
 
     pub(super) fn check_revocation(&self, entry: &Entry) -> Result<(), Violation> {
-        // This node has accepted the lost entries once, and may have proposed the document again before that.
-        if self.record.state.head.entry_count >= self.lost_entry_count
-            && let Some(document) = find_refused_document(&self.record.refused_proposals, entry)
-        {
+        if let Some(document) = find_refused_document(&self.record.refused_proposals, entry) {
             return Err(Violation(format!("the sequencer has appended {:?} after its refusal", document.number)));
         }
         Ok(())

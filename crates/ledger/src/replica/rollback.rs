@@ -7,6 +7,7 @@
 //!
 //! Such a document is marked in the transaction that writes the first lost entry, so no reset or crash loses the mark.
 
+use super::signed_log::SignedLog;
 use super::{Clocks, Replica};
 use crate::{
     Document, Effects, Entry, LedgerEffect, LedgerMessage, Operation, OutboxRecord, Rejection, SignedHead, Time,
@@ -26,14 +27,15 @@ impl Replica {
 
     /// Takes a head that the sequencer says this follower has signed.
     pub fn handle_credential(&mut self, credential: SignedHead, effects: &dyn Effects) {
-        if self.verify_head(effects.get_signer().get_signing_key(), &credential, effects).is_ok() {
-            self.lost_entry_count = credential.head.entry_count;
+        let is_new = !self.is_synced() && self.signed_log.as_ref().is_none_or(|log| log.target != credential.head);
+        if is_new && self.verify_head(effects.get_signer().get_signing_key(), &credential, effects).is_ok() {
+            self.signed_log = Some(SignedLog::new(credential.head).into());
         }
     }
 
     /// Takes the sequencer's notice that this follower lacks entries up to the booking time `booked_at`.
     pub(super) fn handle_rollback_notice(&mut self, booked_at: Time, clocks: Clocks, effects: &mut dyn Effects) {
-        if self.lost_entry_count > self.record.state.head.entry_count {
+        if self.signed_log.as_ref().is_some_and(|log| log.target.entry_count > self.record.state.head.entry_count) {
             self.handle_lost_entries(booked_at, clocks, effects);
         } else {
             self.mark_outdated_documents(booked_at, clocks, effects);

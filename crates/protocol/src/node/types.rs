@@ -52,6 +52,9 @@ pub enum DisconnectReason {
     /// The recovery record has entries or documents that the comparison of the logs must see.
     #[error("the recovery record has returned entries or documents")]
     RecoveredEntries,
+    /// The node has only hashed the entries that it has lost.
+    #[error("the returned entries are those that this node has signed, so it fetches them again")]
+    SignedEntries,
     /// The owner has approved another key of the peer, or has ended a block.
     #[error("this firm has approved or unblocked a key of the peer")]
     KeyPolicy,

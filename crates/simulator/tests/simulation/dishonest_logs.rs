@@ -14,7 +14,9 @@ use sinbrook_protocol::{Amount, Identity, LinkId, Node, Signer, Time, TrustlineI
 use sinbrook_simulator::simulator::{CrashKind, Direction, FaultKind, Options, Simulation, build_invoice};
 
 use crate::invariants::REST_TIMEOUT;
-use crate::support::{DAY, DEBT, LIMIT, QUEUED, SAVED, SECOND, SimulationExt, add_loop, build_pair, is_refusal};
+use crate::support::{
+    DAY, DEBT, LIMIT, MINUTE, QUEUED, SAVED, SECOND, SimulationExt, add_loop, build_pair, is_refusal,
+};
 
 const SECRET: Secret = Secret([9; 32]);
 
@@ -472,28 +474,52 @@ fn lost_disk_gets_the_approved_invoices_of_past_days_back() {
         assert_eq!(simulation.post_document(sequencer, follower, invoice), SAVED);
         simulation.run_for(DAY);
     }
+    // The follower hashes more than one window.
+    for index in 0..2_500 {
+        simulation.submit(
+            simulation.get_time(),
+            sequencer,
+            follower,
+            build_invoice(format!("small {index}"), Amount(1)),
+        );
+    }
+    simulation.run_for(MINUTE);
     simulation.start_fault(FaultKind::Crash(follower, CrashKind::EmptyDisk), SECOND);
     simulation.assert_promises(&[]);
 }
 
-/// The victim has signed eleven small invoices, and gets ten backdated ones in their place.
+/// The victim has signed some small invoices, and gets ten backdated ones in their place.
 #[test]
-#[should_panic(expected = "bug 804")]
 fn sequencer_cannot_backdate_the_entries_that_it_returns_to_a_lost_disk() {
-    let (mut attack, entries) = prepare_backdated_invoices();
-    let (head, backup) = (attack.get_head(), attack.simulation.take_backup(attack.victim));
-    for index in 0..11 {
-        let invoice = build_invoice(format!("small {index}"), Amount(1));
-        assert_eq!(attack.simulation.post_document(attack.attacker, attack.victim, invoice), SAVED);
+    for (signed_count, withholds_signature) in [(11, false), (10, false), (1, false), (0, true)] {
+        let (mut attack, entries) = prepare_backdated_invoices();
+        let (head, backup) = (attack.get_head(), attack.simulation.take_backup(attack.victim));
+        for index in 0..signed_count {
+            let invoice = build_invoice(format!("small {index}"), Amount(1));
+            assert_eq!(attack.simulation.post_document(attack.attacker, attack.victim, invoice), SAVED);
+        }
+        attack.simulation.withhold_messages(attack.attacker, |_, message| {
+            matches!(
+                message,
+                Message::Ledger(LedgerMessage::Entries { .. } | LedgerMessage::Synced { .. })
+                    | Message::Clearing { .. }
+            )
+        });
+        attack.simulation.start_fault(FaultKind::Crash(attack.victim, CrashKind::OldDisk(backup)), SECOND);
+        attack.simulation.run_for(3 * SECOND);
+        if withholds_signature {
+            // The victim knows of its loss from elsewhere.
+            let now = attack.simulation.get_time();
+            attack.simulation.start_fault(FaultKind::Crash(attack.victim, CrashKind::Kill), SECOND);
+            attack.simulation.run_for(3 * SECOND);
+            attack.simulation.update_node(attack.victim, |node| node.enter_restored_mode(now));
+            attack.simulation.start_fault(FaultKind::ResetConnection(attack.attacker, attack.victim), SECOND);
+            attack.simulation.run_for(3 * SECOND);
+        }
+        attack.send_messages(vec![attack.build_batch(head, entries)]);
+        let approved_amount = get_approved_amount(&attack);
+        assert!(approved_amount <= APPROVAL_LIMIT, "{signed_count} signed entries: {approved_amount} is approved");
     }
-    attack.simulation.withhold_messages(attack.attacker, |_, message| {
-        matches!(message, Message::Ledger(LedgerMessage::Entries { .. }))
-    });
-    attack.simulation.start_fault(FaultKind::Crash(attack.victim, CrashKind::OldDisk(backup)), SECOND);
-    attack.simulation.run_for(3 * SECOND);
-    attack.send_messages(vec![attack.build_batch(head, entries)]);
-    let approved_amount = get_approved_amount(&attack);
-    assert!(approved_amount <= APPROVAL_LIMIT, "bug 804: {approved_amount} is approved on one day");
 }
 
 #[test]

@@ -206,7 +206,7 @@ impl Node {
             let confirmed_at = now.shift(self.wall_clock_offset);
             self.write_value(CONFIRMED_AT_KEY.into(), &confirmed_at);
             (self.recovery.confirmed_at, self.recovery.needs_review) = (Some(confirmed_at), true);
-            self.open_gate();
+            self.open_gate(now);
         }
     }
 
@@ -256,7 +256,7 @@ impl Node {
         }
         if self.supports_recovery(link) {
             self.send_inventory(link);
-            self.report_lost_disk(link);
+            self.report_lost_disk(now, link);
         } else {
             self.record_answer(link, false);
         }
@@ -291,7 +291,10 @@ impl Node {
             RecoveryMessage::Locator(bytes) => self.hold_locator(link, bytes)?,
             RecoveryMessage::Store(header, bytes) => self.hold_segment(link, header, bytes)?,
             RecoveryMessage::Fetch => self.send_held_segments(link)?,
-            RecoveryMessage::LostDisk => session.has_peer_lost_disk = true,
+            RecoveryMessage::LostDisk => {
+                session.has_peer_lost_disk = true;
+                self.check_double_loss(now, link);
+            }
             RecoveryMessage::Discard => self.discard_segments(link)?,
         }
         Ok(())
@@ -341,9 +344,7 @@ impl Node {
         let known_count = self.recovery.stale_counts.remove(&link);
         let lost_count = known_count.unwrap_or(0).saturating_sub(entry_count);
         if lost_count > 0 || (is_stale && has_peer_lost_disk) {
-            let report = (lost_count, now.shift(self.wall_clock_offset));
-            self.write_value(format_link_key(LOST_PREFIX, link), &report);
-            self.recovery.lost_counts.insert(link, report);
+            self.report_lost_entries(now, link, lost_count);
         }
         known_count.into_iter().for_each(|_| self.delete_link_value(STALE_PREFIX, link));
         self.recovery.needs_review |=
@@ -361,7 +362,24 @@ impl Node {
         self.recovery.stale_counts.contains_key(&link) || (self.is_restored() && !has_caught_up)
     }
 
-    fn report_lost_disk(&mut self, link: LinkId) {
+    /// Tells the owner if both ends of `link` have lost their disks. The catch-up cannot be checked then, so this precedes it.
+    fn check_double_loss(&mut self, now: Time, link: LinkId) {
+        if self.has_lost_disk(link)
+            && self.recovery.sessions.get(&link).is_some_and(|session| session.has_peer_lost_disk)
+        {
+            self.links[link.get_index()].replica.has_unproven_loss = true;
+            self.report_lost_entries(now, link, self.find_lost_entry_count(link).unwrap_or(0));
+        }
+    }
+
+    fn report_lost_entries(&mut self, now: Time, link: LinkId, lost_count: u64) {
+        let report = (lost_count, now.shift(self.wall_clock_offset));
+        self.write_value(format_link_key(LOST_PREFIX, link), &report);
+        self.recovery.lost_counts.insert(link, report);
+    }
+
+    fn report_lost_disk(&mut self, now: Time, link: LinkId) {
+        self.check_double_loss(now, link);
         let has_lost_disk = self.has_lost_disk(link);
         self.recovery.catching_up_links.extend(has_lost_disk.then_some(link));
         // The connection may have ended before the peer had compared the logs too.
@@ -411,7 +429,7 @@ impl Node {
             return;
         }
         if has_all_answers || (self.recovery.gate == Gate::Overdue && (has_quorum || !self.is_restored())) {
-            self.open_gate();
+            self.open_gate(now);
         }
         if self.recovery.gate == Gate::Open {
             if self.is_restored() && has_quorum && answers.contains(&true) && !self.has_unwitnessed_documents() {
@@ -434,11 +452,11 @@ impl Node {
         self.iter_links().any(|link| self.list_outbox(link).any(|pending| positions.contains(&pending.position)))
     }
 
-    fn open_gate(&mut self) {
+    fn open_gate(&mut self, now: Time) {
         if std::mem::take(&mut self.recovery.gate) != Gate::Open {
             Vec::from_iter(self.recovery.sessions.keys().copied())
                 .into_iter()
-                .for_each(|link| self.report_lost_disk(link));
+                .for_each(|link| self.report_lost_disk(now, link));
         }
     }
 
