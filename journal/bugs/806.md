@@ -1,6 +1,6 @@
 # A dishonest node freezes reservations, and two wrong clocks stop maturity
 
-**Status:** Open for the clocks, whose one wrong answer is fixed. The freezes are [documented outcomes](../split-attribution.md#second-reading-of-the-proofs).
+**Status:** The owners can [reset the date](../date-resets.md), which replaces the options below. Open for the delay of invoices that were booked before that. The freezes are [documented outcomes](../split-attribution.md#second-reading-of-the-proofs).
 
 **Found by:** The documents (by models).
 

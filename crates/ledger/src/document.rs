@@ -6,7 +6,7 @@ use crate::encoding::deserialize_bounded;
 use crate::statement::validate_sum;
 use crate::{
     Amount, BankDetails, CreditOrigin, Date, Exclusion, ItemList, PendingCredit, Profile, ProfileV1, Rejection,
-    Setting, Side, Source, Statement, Terms,
+    Setting, Side, Source, Statement, Terms, Time,
 };
 
 const MAX_TEXT_BYTES: usize = 200;
@@ -182,6 +182,14 @@ pub enum DocumentBody {
     Finalize,
     /// States the account to which the issuer wants to be paid. It changes no state.
     BankDetails(Box<BankDetails>),
+    /// The issuer's owner states that the log's booking time is in the future. The second side's confirmation may have an
+    /// earlier booking time than the entry before it.
+    ConfirmDate {
+        /// The booking time of the log.
+        wrong_time: Time,
+        /// The issuer's clock, whose date its owner has checked.
+        time: Time,
+    },
 }
 
 /// The fields that both kinds of invoices have.
@@ -271,7 +279,7 @@ impl DocumentBody {
     /// See [`Operation::get_ledger_version`](crate::Operation::get_ledger_version).
     pub fn get_ledger_version(&self) -> u16 {
         match self {
-            Self::BankDetails(_) => 9,
+            Self::BankDetails(_) | Self::ConfirmDate { .. } => 9,
             Self::Source { .. }
             | Self::ImportedInvoice { .. }
             | Self::Statement(_)
@@ -325,6 +333,7 @@ impl Document {
             | DocumentBody::Exclude { .. }
             | DocumentBody::ApproveIncrease { .. }
             | DocumentBody::BankDetails(_)
+            | DocumentBody::ConfirmDate { .. }
             | DocumentBody::Finalize => DocumentKind::Account,
         }
     }
@@ -516,6 +525,9 @@ impl Document {
                 validate_date("value_date", self.get_date())?
             }
             DocumentBody::BankDetails(details) => details.validate()?,
+            DocumentBody::ConfirmDate { wrong_time, time } => {
+                [wrong_time, time].into_iter().try_for_each(|time| validate_date("time", Some(time.get_date())))?
+            }
             DocumentBody::Acknowledgement { payment, .. } => validate_text("payment", payment)?,
             _ => {}
         }

@@ -12,7 +12,7 @@ use crate::{
 /// One change of a trustline. Its hash covers its [`encoding::encode`] form.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
-    /// The sequencer's wall clock. It never decreases along a log.
+    /// The sequencer's wall clock. It decreases along a log only by a [`DocumentBody::ConfirmDate`](crate::DocumentBody::ConfirmDate).
     pub booked_at: Time,
     /// Who proposed it.
     pub origin: Origin,

@@ -56,8 +56,8 @@ pub use replica::{
 pub use reservation::{Direction, MAX_HOP_COUNT, Outcome, Reserve, ReserveV1, RouteToken, Settle, Verdict};
 pub use side::{Side, Sides};
 pub use state::{
-    AccountSummary, Applied, DebtBreakdown, KeyReplacement, LiftCapacity, MAX_OPEN_RESERVATIONS, Provisional,
-    Rejection, Reservation, TrustlineState,
+    AccountSummary, Applied, DateConfirmations, DebtBreakdown, KeyReplacement, LiftCapacity, MAX_OPEN_RESERVATIONS,
+    Provisional, Rejection, Reservation, TrustlineState,
 };
 pub use statement::{MAX_STATEMENT_ROWS, OmittedRows, Statement, StatementHeader, StatementRow};
 pub use storage::{OutboxRecord, Record, Refusal, StorageReader, StoredEntry, TrustlineRecord, UncoveredAnnouncement};

@@ -1,6 +1,7 @@
 //! The state of a trustline, and the one function that validates and applies an entry at both ends.
 
 mod accounts;
+mod dates;
 mod documents;
 mod entry_quota;
 mod keys;
@@ -19,6 +20,7 @@ use crate::{
     Amount, Entry, EntryRules, Head, History, Operation, Origin, Party, RULES_VERSION, RowChanges, SetOffTerms, Side,
     Sides, Time, TrustlineId,
 };
+pub use dates::DateConfirmations;
 use documents::DocumentRules;
 use entry_quota::EntryQuota;
 pub use keys::KeyReplacement;
@@ -168,7 +170,8 @@ impl TrustlineState {
 
     /// Validates `entry` as the next entry and applies it. An error leaves the state unchanged.
     pub fn apply(&mut self, entry: &Entry, history: &mut dyn History) -> Result<Applied, Rejection> {
-        if entry.booked_at < self.booked_at || !entry.booked_at.get_date().is_in_range() {
+        let min_time = self.get_min_booking_time(entry.get_author(), &entry.operation, history);
+        if entry.booked_at < min_time || !entry.booked_at.get_date().is_in_range() {
             return Err(Rejection::Invalid("booked_at is out of range or before that of the previous entry".into()));
         }
         let follower_nonce = match entry.origin {

@@ -185,6 +185,10 @@ pub enum EntryContent {
         issuer: String,
         bank_details: Box<BankDetails>,
     },
+    DateConfirmation {
+        issuer: String,
+        time: jiff::Timestamp,
+    },
 }
 
 /// How a reservation ended.
@@ -274,6 +278,7 @@ fn describe_document(document: Document, side: Side, firms: &Sides<Firm>, held: 
         }
         DocumentBody::Close => EntryContent::Close { issuer },
         DocumentBody::BankDetails(bank_details) => EntryContent::BankDetails { issuer, bank_details },
+        DocumentBody::ConfirmDate { time, .. } => EntryContent::DateConfirmation { issuer, time: to_timestamp(time) },
         DocumentBody::Finalize => EntryContent::Finalize { issuer },
         DocumentBody::Source { source, posted_through } => {
             EntryContent::Source { creditor, source, posted_through: posted_through.map(to_civil_date) }

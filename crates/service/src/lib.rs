@@ -21,6 +21,7 @@ mod changes;
 mod clearing;
 mod clearing_state;
 mod credits;
+mod dates;
 mod documents;
 mod downloads;
 mod error;

@@ -46,6 +46,7 @@ enum UnsavedKind {
     Exclusion,
     Finalization,
     BankDetails,
+    DateConfirmation,
 }
 
 /// A document of this firm that is not in its trustline's log.
@@ -94,6 +95,7 @@ impl UnsavedDocument {
             (_, DocumentBody::Cap { .. }) => UnsavedKind::Cap,
             (_, DocumentBody::Exclude { .. }) => UnsavedKind::Exclusion,
             (_, DocumentBody::BankDetails(_)) => UnsavedKind::BankDetails,
+            (_, DocumentBody::ConfirmDate { .. }) => UnsavedKind::DateConfirmation,
             (DocumentKind::Account, _) => UnsavedKind::Finalization,
         };
         let direction = match document.get_creditor(trustline.side) {

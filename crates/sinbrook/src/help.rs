@@ -21,7 +21,7 @@ const GROUPS: [(&str, &str); 13] = [
         "invoices ageing documents adjustments history holds notices changes statement export exports journal verify",
     ),
     ("Keys", "key block unblock replace-key approve-key"),
-    ("Recovery", "recovery recovery-phrase recover backup restore"),
+    ("Recovery", "recovery recovery-phrase recover backup restore confirm-date"),
     ("Hosting", "host"),
     ("Tests", "demo scenario testnet simulate"),
 ];

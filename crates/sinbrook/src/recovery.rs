@@ -31,6 +31,13 @@ pub enum Command {
     ///
     /// The phrase is read from SINBROOK_RECOVERY_PHRASE or from standard input, unless the directory has identity.key.
     Recover(RecoverArguments),
+    /// Return the trustlines that have a future date to today, after both firms' clocks were ahead. Both must run it
+    ConfirmDate {
+        /// Today's date in UTC, from a source other than the node's clock
+        today: jiff::civil::Date,
+        #[command(flatten)]
+        action: ActionArguments,
+    },
 }
 
 #[derive(Args)]
@@ -90,6 +97,9 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                 None => action.connection.connect()?.post("/v1/recovery/phrase", &())?,
             };
             action.print_result(&json!(phrase), &format_phrase(&phrase.recovery_phrase))
+        }
+        Command::ConfirmDate { today, action } => {
+            action.print_receipt(action.connection.connect()?.post("/v1/confirm-date", &json!({ "today": today }))?)
         }
         Command::Recover(arguments) => recover_directory(arguments),
     }

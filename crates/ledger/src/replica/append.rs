@@ -63,8 +63,10 @@ impl Replica {
             self.report_precedence(effects);
             return Err(Rejection::Blocked);
         }
-        let entry @ Entry { booked_at, .. } = self.build_entry(origin, operation, clocks);
-        self.append_entry(entry, effects)?;
+        let (state, entry) = (self.get_latest_state(), self.build_entry(origin, operation, clocks));
+        let min_time = state.get_min_booking_time(entry.get_author(), &entry.operation, &mut self.get_history(effects));
+        let booked_at = clocks.booking_time.max(min_time);
+        self.append_entry(Entry { booked_at, ..entry }, effects)?;
         if is_invoice {
             self.note_backdating(booked_at, clocks, effects);
         }

@@ -9,7 +9,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Clocks, Replica, Violation};
-use crate::{Authenticator, Effects, Entry, Side, Time, encoding};
+use crate::{
+    Authenticator, DateConfirmations, Document, DocumentBody, Effects, Entry, Operation, Side, Time, encoding,
+};
 
 /// How far a booking time may be ahead of the follower's clock. It bounds how many daily approval limits a dishonest
 /// sequencer can use up at once.
@@ -40,9 +42,21 @@ impl Replica {
     }
 
     fn authenticate_time(&self, time: Time, effects: &dyn Effects) -> ClockProof {
-        ClockProof {
-            time,
-            authenticator: effects.get_signer().authenticate(&encoding::encode(&("clock", self.id, time))),
+        let find_document = |key: &_| effects.find_document(self.connection.link, key);
+        let reset_count: usize =
+            Side::ALL.map(|side| DateConfirmations::read(side, find_document).list_resets().count()).iter().sum();
+        // A proof from before a reset of the date would let the sequencer return to the wrong one.
+        let message = [encoding::encode(&("clock", self.id, time)), vec![0; reset_count]].concat();
+        ClockProof { time, authenticator: effects.get_signer().authenticate(&message) }
+    }
+
+    /// Drops the proofs that `entry` ends, if it is a reset of the date.
+    pub(super) fn end_clock_proofs(&mut self, entry: &Entry) {
+        if let Operation::Document(Document { body: DocumentBody::ConfirmDate { wrong_time, .. }, .. }) =
+            entry.operation
+            && entry.booked_at < wrong_time
+        {
+            (self.proven_time, self.record.clock_proof) = (Time::default(), None);
         }
     }
 

@@ -113,6 +113,7 @@ impl Replica {
                     log.is_some_and(|log| log.start_hashing(start, start.entry_count + index as u64 + 1));
                 return if may_be_signed { self.hash_entries(&entries, effects) } else { Err(violation) };
             }
+            self.end_clock_proofs(entry);
             let entry = entry.clone();
             let debts_effect = self.is_synced().then(|| self.build_debts_effect(&entry, applied));
             let Head { entry_count: sequence, hash } = self.record.state.head;

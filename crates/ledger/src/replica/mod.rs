@@ -451,6 +451,7 @@ impl Replica {
     /// Acts on an entry that was just applied to the confirmed state.
     fn handle_confirmed(&mut self, stored: &StoredEntry, applied: Applied, clocks: Clocks, effects: &mut dyn Effects) {
         (self.is_dirty, self.set_off_retry) = (true, None);
+        self.end_clock_proofs(&stored.entry);
         let link = self.connection.link;
         match (&stored.entry.operation, applied.reservation) {
             (Operation::Settle(settle), Some(reservation)) => {

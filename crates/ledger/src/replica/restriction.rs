@@ -20,7 +20,7 @@ impl Restriction {
         match self {
             Self::Hold => {
                 document.get_restricted_debtor(Side::Sequencer).is_some()
-                    || document.body == DocumentBody::Finalize
+                    || matches!(document.body, DocumentBody::Finalize | DocumentBody::ConfirmDate { .. })
                     || document.get_settings().iter().any(restricts_set_offs)
             }
             Self::TermsChange => {

@@ -58,6 +58,9 @@ impl DocumentRules<'_> {
                 })?;
             }
             DocumentBody::BankDetails(_) => {}
+            DocumentBody::ConfirmDate { wrong_time, .. } => {
+                self.state.apply_date_confirmation(self.entry, (&document.number, wrong_time), self.history)?
+            }
             DocumentBody::Finalize => self.state.finalize_early(self.entry, self.history),
         }
         Ok(applied)

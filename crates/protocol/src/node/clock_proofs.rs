@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use sinbrook_ledger::{ClockProof, LinkId, Side, Time};
+use sinbrook_ledger::{ClockProof, DateConfirmations, Document, LinkId, Side, Time};
 
 use super::Node;
+use super::link::MAX_BOOKING_OFFSET;
 use crate::wire::Message;
 
 impl Node {
@@ -19,6 +20,18 @@ impl Node {
     pub fn get_peer_clock_lag(&self, now: Time, link: LinkId) -> Duration {
         let peer_time = self.links[link.get_index()].get_peer_wall_time(now);
         peer_time.map_or(Duration::ZERO, |peer_time| now.shift(self.wall_clock_offset) - peer_time)
+    }
+
+    /// Returns the document by which this node's owner confirms that it is `wall_time`, if the log of `link` is over an hour
+    /// later and has no such confirmation.
+    pub fn build_date_confirmation(&self, link: LinkId, wall_time: Time) -> Option<Document> {
+        let replica = &self.links[link.get_index()].replica;
+        let booked_at =
+            Some(replica.get_latest_state().booked_at).filter(|time| *time - wall_time > MAX_BOOKING_OFFSET)?;
+        let document = DateConfirmations::read(replica.side, |key| self.find_document(link, key))
+            .build_next(booked_at, wall_time)?;
+        let pending = replica.find_pending_document(document.get_kind(), &document.number);
+        Some(pending.map_or(document.clone(), |pending| pending.document.clone()))
     }
 
     /// Returns whether the set-offs of `link` wait for the delay of invoices that a slow clock has backdated.

@@ -81,7 +81,7 @@ impl Collector<'_> {
             ),
             _ if booked_at - now > MAX_CLOCK_ERROR => format!(
                 "has the future booking date {}. Until then, its daily approval limit is not renewed, no invoice matures, and \
-                 no cut-off comes",
+                 no cut-off comes, unless both firms run `sinbrook confirm-date`",
                 to_timestamp(booked_at).strftime("%F")
             ),
             _ if status.is_set_off_paused => {

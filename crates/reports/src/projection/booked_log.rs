@@ -28,6 +28,29 @@ pub(crate) struct BookedLog<'a> {
     pub state: TrustlineState,
     /// The table `cleared`, which all trustlines share, has this many entries of the log already.
     pub counted_entry_count: u64,
+    /// All resets of the log, if an entry to be booked precedes one.
+    pub date_resets: DateResets,
+}
+
+/// The sequence numbers and times of the entries that lower the booking time. The books date no earlier entry after them.
+#[derive(Default)]
+pub(crate) struct DateResets {
+    resets: Vec<(u64, Time)>,
+    last_time: Time,
+}
+
+impl DateResets {
+    /// Takes the next entry of a log.
+    pub fn add_entry(&mut self, sequence: u64, booked_at: Time) {
+        self.resets
+            .extend((booked_at < std::mem::replace(&mut self.last_time, booked_at)).then_some((sequence, booked_at)));
+    }
+
+    /// Returns the time of the entry with `sequence` and `booked_at` in books that end with entry `last_sequence`.
+    fn get_time(&self, sequence: u64, booked_at: Time, last_sequence: u64) -> Time {
+        let resets = self.resets.iter().filter(|(reset, _)| (sequence..=last_sequence).contains(reset));
+        resets.map(|(_, time)| *time).fold(booked_at, Time::min)
+    }
 }
 
 impl<'a> BookedLog<'a> {
@@ -37,7 +60,16 @@ impl<'a> BookedLog<'a> {
         (link, trustline_id, own_side): (LinkId, TrustlineId, Side),
         state: TrustlineState,
     ) -> Self {
-        Self { connection, link, trustline_id, own_side, items: ItemBuffer::default(), state, counted_entry_count: 0 }
+        Self {
+            connection,
+            link,
+            trustline_id,
+            own_side,
+            items: ItemBuffer::default(),
+            state,
+            counted_entry_count: 0,
+            date_resets: DateResets::default(),
+        }
     }
 
     /// Validates and books the next entry.
@@ -54,13 +86,16 @@ impl<'a> BookedLog<'a> {
             }
             _ => None,
         };
+        let [counted_at, booked_at] =
+            [self.counted_entry_count, u64::MAX].map(|end| self.date_resets.get_time(sequence, entry.booked_at, end));
+        let redated_entry = (booked_at != entry.booked_at).then(|| Entry { booked_at, ..entry.clone() });
         let mut recorder = Recorder {
             connection,
             items: &mut self.items,
             trustline_id,
             own_side,
             id: EntryId::new(link, sequence),
-            entry,
+            entry: redated_entry.as_ref().unwrap_or(entry),
             find_document,
             lift: settled.map(|(reservation, _)| reservation),
             finalized_amount: None,
@@ -81,7 +116,10 @@ impl<'a> BookedLog<'a> {
         recorder.record_limit_excess(balance - old_balance)?;
         (0..2).for_each(|index| recorder.cleared[index] += provisional[index] - old_provisional[index]);
         if sequence > self.counted_entry_count {
-            recorder.write_cleared_amounts()?;
+            recorder.write_cleared_amounts(booked_at, 1)?;
+        } else if counted_at != booked_at {
+            recorder.write_cleared_amounts(counted_at, -1)?;
+            recorder.write_cleared_amounts(booked_at, 1)?;
         }
         self.spill_rows(MAX_BUFFERED_ROWS)?;
         Ok(applied)

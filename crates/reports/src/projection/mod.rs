@@ -15,7 +15,7 @@ use std::{fs, io};
 use rusqlite::{Connection, ErrorCode, OpenFlags, params};
 use sinbrook_platform::disk::{open_for_sync, replace_file};
 use sinbrook_platform::files::{build_private_options, create_private_file};
-use sinbrook_protocol::ledger::{DocumentKey, Head, Operation, Side, TrustlineState};
+use sinbrook_protocol::ledger::{DateConfirmations, DocumentKey, Head, Operation, Side, TrustlineState};
 use sinbrook_protocol::{Digest, PublicKey, Time, TrustlineId, wire};
 use sinbrook_sqlite::checksums::{lacks_checksums, open_checked_database};
 use sinbrook_sqlite::row_store::{self, TABLE as ROW_TABLE};
@@ -272,8 +272,20 @@ fn delete_rows(connection: &Connection, trustline: &Trustline) -> rusqlite::Resu
     row_store::delete_rows(connection, trustline.link)
 }
 
+/// Returns the sequence number of the last confirmed entry of `trustline` that has lowered its booking time.
+fn find_last_date_reset(ledger: &dyn LedgerReader, trustline: &Trustline) -> Result<Option<u64>, ReportError> {
+    let (mut error, entry_count) = (None, trustline.record.state.head.entry_count);
+    let mut find_document =
+        |key: &_| ledger.find_document(trustline.link, key).unwrap_or_else(|cause| error.replace(cause).and(None));
+    let confirmations = Side::ALL.map(|side| DateConfirmations::read(side, &mut find_document));
+    let resets =
+        confirmations.iter().flat_map(DateConfirmations::list_resets).filter(|sequence| *sequence <= entry_count);
+    error.map_or(Ok(resets.max()), Err)
+}
+
 /// Books the new entries, adds those after `feed_head` to the feed, and returns the number booked. The hash chain shows
-/// whether they continue what the books have. Books that have assumed a set-off at `old_final_at` start the link again.
+/// whether they continue what the books have. Books that have assumed a set-off at `old_final_at` start the link again,
+/// and so does a reset of the date.
 fn apply_trustline(
     connection: &Connection,
     ledger: &dyn LedgerReader,
@@ -285,7 +297,14 @@ fn apply_trustline(
     let mut checksum: i64 = find_row(connection, sql, [], |row| row.get(0))?.unwrap_or(0);
     let link = trustline.link;
     let mut log = BookedLog::new(connection, (link, trustline.id, trustline.side), read_state(connection, trustline)?);
-    if old_final_at.is_some() {
+    let last_reset = find_last_date_reset(ledger, trustline)?;
+    if old_final_at.is_some() || last_reset > Some(log.state.head.entry_count) {
+        if last_reset.is_some() {
+            trustline.visit_entries(ledger, 1, |stored| {
+                log.date_resets.add_entry(stored.sequence, stored.entry.booked_at);
+                Ok(())
+            })?;
+        }
         delete_rows(connection, trustline)?;
         log.counted_entry_count = std::mem::replace(&mut log.state, TrustlineState::new(trustline.id)).head.entry_count;
     }

@@ -6,7 +6,7 @@ use sinbrook_protocol::ledger::{
     self, Cause, CreditOrigin, DocumentKey, DocumentKind, DocumentRecord, Entry, History, HoldId, HoldReason,
     ItemEvent, Operation, PendingRecord, Position, Queue, Reservation, Row, Side,
 };
-use sinbrook_protocol::{Amount, TrustlineId};
+use sinbrook_protocol::{Amount, Time, TrustlineId};
 use sinbrook_sqlite::row_store;
 use sinbrook_sqlite::sql::{execute_statement, query_row};
 
@@ -322,9 +322,9 @@ impl Recorder<'_> {
         query_row(self.connection, sql, row, |row| row.get(0))
     }
 
-    /// Adds `cleared` to the totals of the entry's minute.
-    pub fn write_cleared_amounts(&self) -> Result<()> {
-        let ([receivable, payable, bilateral], time) = (self.cleared.map(|amount| amount.0), self.entry.booked_at.0);
+    /// Adds `cleared` times `sign` to the totals of the minute of `time`.
+    pub fn write_cleared_amounts(&self, Time(time): Time, sign: i64) -> Result<()> {
+        let [receivable, payable, bilateral] = self.cleared.map(|amount| sign * amount.0);
         let sql = "INSERT INTO cleared VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
                    SET receivable = receivable + ?2, payable = payable + ?3, bilateral = bilateral + ?4";
         let row = [time - time.rem_euclid(MICROSECONDS_PER_MINUTE), receivable, payable, bilateral];

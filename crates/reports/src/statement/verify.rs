@@ -204,9 +204,13 @@ fn replay_log(
     let (id, own_side) = (TrustlineId::from_keys(own_key, peer_key), Side::from_keys(own_key, peer_key));
     let mut booked = BookedLog::new(connection, (link, id, own_side), TrustlineState::new(id));
     let (mut documents, mut history) = (BTreeMap::new(), FirmHistory::new(own_key, peer_key));
+    let decode_entry = |text| Ok::<Entry, Box<dyn std::error::Error>>(wire::decode(&hex::decode(text)?)?);
+    for (entry, sequence) in log.entries.iter().map_while(|text| decode_entry(text).ok()).zip(1..) {
+        booked.date_resets.add_entry(sequence, entry.booked_at);
+    }
     for (text, sequence) in log.entries.iter().zip(1..) {
         let mut replay_entry = || -> Result<(), Box<dyn std::error::Error>> {
-            let entry: Entry = wire::decode(&hex::decode(text)?)?;
+            let entry = decode_entry(text)?;
             let is_held = booked.book_entry(&entry, &|key| Ok(documents.get(key).cloned()))?.is_held;
             let stored =
                 StoredEntry { sequence, hash: booked.state.head.hash, entry, is_held, sequencer_signature: None };

@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use serde::{Deserialize, Serialize};
-use sinbrook_client::api::{ErrorBody, NewKey, OwnAddresses, OwnKeys, Phrase, Recovery, Status};
+use sinbrook_client::api::{ErrorBody, NewKey, OwnAddresses, OwnKeys, Phrase, Receipt, Recovery, Status};
 use sinbrook_protocol::PublicKey;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -26,12 +26,20 @@ struct ReplaceKeyRequest {
     replaced_key: PublicKey,
 }
 
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct DateRequest {
+    /// Today's date in UTC, from a source other than the node's clock.
+    today: jiff::civil::Date,
+}
+
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
     OpenApiRouter::new()
         .routes(routes!(get_status))
         .routes(routes!(get_addresses))
         .routes(routes!(get_own_keys))
         .routes(routes!(replace_own_key))
+        .routes(routes!(confirm_date))
         .routes(routes!(get_recovery))
         .routes(routes!(store_record))
         .routes(routes!(show_phrase))
@@ -79,6 +87,14 @@ async fn get_own_keys(State(service): ServiceState) -> Json<OwnKeys> {
     (status = 409, description = "`conflict`: `replaced_key` is not the current key", body = ErrorBody)))]
 async fn replace_own_key(State(service): ServiceState, Json(request): Json<ReplaceKeyRequest>) -> JsonResult<NewKey> {
     Ok(Json(service.replace_own_key(request.replaced_key).await?))
+}
+
+/// Confirm today's date on the trustlines that have a future one
+///
+/// After the clocks of both firms were ahead, a trustline keeps that date until both have confirmed the true one.
+#[utoipa::path(post, path = "/v1/confirm-date", tag = "node", request_body = DateRequest, responses((status = 200, body = Receipt)))]
+async fn confirm_date(State(service): ServiceState, Json(request): Json<DateRequest>) -> JsonResult<Receipt> {
+    Ok(Json(service.confirm_date(request.today).await?))
 }
 
 /// Show which partners store the recovery record, and when they last did

@@ -110,9 +110,14 @@ impl Account {
     }
 
     pub fn start_entry(&mut self, booked_at: Time, rules: EntryRules) {
+        let is_reset = booked_at < self.booked_at;
         (self.sequence, self.booked_at, self.rules, self.has_set_off) =
             (self.sequence + 1, booked_at, Some(rules), false);
         self.items.0.iter_mut().for_each(|items| items.start_entry(booked_at, rules));
+        if is_reset {
+            Side::ALL.into_iter().for_each(|debtor| self.lifts.make_due(debtor));
+            self.update_maturities();
+        }
     }
 
     /// Returns whether the entry has made a bilateral set-off. Before version 7, one follows every entry.

@@ -17,7 +17,13 @@ use sinbrook_protocol::{Amount, Date, TrustlineId};
 pub(super) fn is_import(entry: &Entry) -> bool {
     let Operation::Document(Document { body, .. }) = &entry.operation else { return false };
     body.get_ledger_version() >= 7
-        && !matches!(body, DocumentBody::Finalize | DocumentBody::BankDetails(_) | DocumentBody::Amend(_))
+        && !matches!(
+            body,
+            DocumentBody::Finalize
+                | DocumentBody::BankDetails(_)
+                | DocumentBody::ConfirmDate { .. }
+                | DocumentBody::Amend(_)
+        )
 }
 
 /// What the ledger says that an entry has done.

@@ -14,6 +14,7 @@ use sinbrook_protocol::{Amount, Identity, LinkId, Node, Signer, Time, TrustlineI
 use sinbrook_simulator::simulator::{CrashKind, Direction, FaultKind, Options, Simulation, build_invoice};
 
 use crate::invariants::REST_TIMEOUT;
+use crate::slow_clocks::{build_pair_with_future_log, confirm_date};
 use crate::support::{
     DAY, DEBT, LIMIT, MINUTE, QUEUED, SAVED, SECOND, SimulationExt, add_loop, build_pair, is_refusal,
 };
@@ -630,6 +631,27 @@ fn changed_clock_proof_allows_no_booking_time_in_the_future() {
     let batch = attack.build_batch(attack.get_head(), vec![Entry { booked_at, ..entry }]);
     attack.send_messages(vec![Message::Clock(proof)]);
     attack.assert_refused(batch, "booking time");
+}
+
+#[test]
+fn sequencer_can_neither_reset_the_date_alone_nor_return_to_the_wrong_one() {
+    for is_reset in [false, true] {
+        let (simulation, pair @ [attacker, victim]) = build_pair_with_future_log(Side::Sequencer);
+        let mut attack = Attack { simulation, attacker, victim };
+        let (record, now) = (attack.simulation.get_view(attacker, victim).record, attack.simulation.get_time());
+        let (proof, wrong_time) = (record.clock_proof.unwrap(), record.state.booked_at);
+        if is_reset {
+            [pair, [victim, attacker]].into_iter().for_each(|pair| confirm_date(&mut attack.simulation, pair));
+            attack.send_messages(vec![Message::Clock(proof)]);
+            let entry = attack.build_entry(Origin::Sequencer, Operation::Document(build_invoice("2", Amount(1))));
+            attack.assert_entries_refused(vec![Entry { booked_at: wrong_time, ..entry }], "booking time");
+        } else {
+            let body = DocumentBody::ConfirmDate { wrong_time, time: now };
+            let operation = Operation::Document(Document { number: "date confirmation 1".into(), body });
+            let entry = attack.build_entry(Origin::Sequencer, operation);
+            attack.assert_entries_refused(vec![entry], "before that of the previous entry");
+        }
+    }
 }
 
 /// Returns whether `victim`, which has replaced its key, accepts a log in which `peer` gives it a key of its own.

@@ -91,18 +91,61 @@ fn clock_that_was_far_ahead_pauses_set_offs_for_at_most_one_delay() {
 #[test]
 #[should_panic(expected = "bug 806")]
 fn invoices_mature_after_two_clocks_that_were_ahead_are_corrected() {
-    let (mut simulation, pair) = build_delayed_pair(Side::Follower, 10_000);
-    step_clock(&mut simulation, pair[1], 10_000);
-    assert_eq!(simulation.post_document(pair[0], pair[1], build_invoice("ahead", Amount(1))), SAVED);
-    pair.into_iter().for_each(|firm| step_clock(&mut simulation, firm, -10_000));
+    let (mut simulation, pair) = build_pair_with_future_log(Side::Follower);
     post_opposite_invoices(&mut simulation, pair, "A");
+    [pair, [pair[1], pair[0]]].into_iter().for_each(|pair| confirm_date(&mut simulation, pair));
     simulation.run_for(5 * DAY);
     let claims = sum_open_claims(&simulation, pair);
     assert!(claims <= Amount(1), "bug 806: {claims} is not set off after five days with a delay of two");
 }
 
+/// Issues the confirmation of the date by the first firm of `pair`.
+pub fn confirm_date(simulation: &mut Simulation, [firm, peer]: [u32; 2]) {
+    let (node, link) = (simulation.get_node(firm).unwrap(), simulation.get_link(firm, peer).unwrap());
+    let document = node.build_date_confirmation(link, simulation.get_time()).unwrap();
+    assert_eq!(simulation.post_document(firm, peer, document), SAVED);
+    simulation.run_for(SECOND);
+}
+
+/// Returns a pair with a delay of 48 hours whose log is 10,000 hours ahead of both clocks.
+pub fn build_pair_with_future_log(side: Side) -> (Simulation, [u32; 2]) {
+    let (mut simulation, pair) = build_delayed_pair(side, 10_000);
+    step_clock(&mut simulation, pair[1], 10_000);
+    assert_eq!(simulation.post_document(pair[0], pair[1], build_invoice("ahead", Amount(1))), SAVED);
+    pair.into_iter().for_each(|firm| step_clock(&mut simulation, firm, -10_000));
+    (simulation, pair)
+}
+
+#[test]
+fn log_returns_to_the_date_that_both_owners_confirm_and_outlasts_each_disk() {
+    for side in Side::ALL {
+        let (mut simulation, pair @ [firm, peer]) = build_pair_with_future_log(side);
+        let get_lead =
+            |simulation: &Simulation| simulation.get_view(firm, peer).record.state.booked_at - simulation.get_time();
+        confirm_date(&mut simulation, pair);
+        simulation.run_for(HOUR);
+        assert!(get_lead(&simulation) > 9_000 * HOUR, "one owner has changed the date");
+        confirm_date(&mut simulation, [peer, firm]);
+        assert!(get_lead(&simulation) < SECOND);
+        post_opposite_invoices(&mut simulation, pair, "A");
+        for firm in pair {
+            simulation.start_fault(FaultKind::Crash(firm, CrashKind::EmptyDisk), SECOND);
+            simulation.run_for(23 * HOUR);
+        }
+        assert!(sum_open_claims(&simulation, pair) >= DEBT, "the invoices are set off before their delay");
+        simulation.run_for(3 * HOUR);
+        assert!(sum_open_claims(&simulation, pair) <= Amount(1));
+        assert!(simulation.get_view(firm, peer).is_synced);
+        assert!(simulation.summarize_logs().iter().all(|summary| summary.violations.is_empty()));
+    }
+}
+
 #[test]
 fn invoice_waits_for_its_due_date_after_two_clocks_that_were_ahead_are_corrected() {
+    [false, true].into_iter().for_each(check_due_date_after_wrong_clocks);
+}
+
+fn check_due_date_after_wrong_clocks(confirms_date: bool) {
     let (mut simulation, firm, peer) = build_pair(Side::Follower);
     let pair = [firm, peer];
     pair.into_iter().for_each(|firm| step_clock(&mut simulation, firm, 240));
@@ -114,9 +157,12 @@ fn invoice_waits_for_its_due_date_after_two_clocks_that_were_ahead_are_corrected
         let body = DocumentBody::Invoice { amount: DEBT, issue_date: None, due_date };
         assert_eq!(simulation.post_document(creditor, debtor, Document { number: "A".into(), body }), SAVED);
     }
+    if confirms_date {
+        [pair, [peer, firm]].into_iter().for_each(|pair| confirm_date(&mut simulation, pair));
+    }
     simulation.run_for(4 * DAY);
     assert!(has_open_claims(&simulation, pair), "the invoices are set off before their due date");
-    simulation.run_for(7 * DAY);
+    simulation.run_for(if confirms_date { 2 * DAY } else { 7 * DAY });
     assert!(!has_open_claims(&simulation, pair));
 }
 

@@ -16,6 +16,7 @@ mod processes;
 #[path = "../node/support.rs"]
 mod support;
 mod world;
+mod wrong_clocks;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};

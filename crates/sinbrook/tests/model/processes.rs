@@ -17,7 +17,7 @@ use crate::world::*;
 
 /// The offsets of the fields in the control file of `preload.c`.
 const ELAPSED_OFFSET: u64 = 0;
-const FIRST_TIME_OFFSET: u64 = 8;
+pub const FIRST_TIME_OFFSET: u64 = 8;
 const VICTIM_OFFSET: u64 = 16;
 const WRITE_COUNT_OFFSET: u64 = 24;
 /// How long a history waits for a lift while the whole loop is clearable. The lift may also come later.

@@ -49,6 +49,20 @@ export function createRestoreButton() {
   });
 }
 
+export function createDateButton() {
+  const title = "Confirm today's date";
+  return createOwnerActionButton(title, async () => {
+    const note = "Trustlines with a future date return to this one, once their other firms have confirmed it too.";
+    /** @type {import("../components/fields.js").Field[]} */
+    const fields = [{ name: "today", label: "Today in UTC", type: "date", required: true }];
+    openFormDialog({ title, note, fields, submitLabel: "Confirm" }, async ({ today }) => {
+      /** @type {import("#api").Receipt} */
+      const receipt = await sendJson("POST", "/v1/confirm-date", { today });
+      showToast(receipt.state, receipt.message ?? title);
+    });
+  });
+}
+
 export function createDefaultTermsButton() {
   const title = "Terms of new trustlines";
   return createOwnerActionButton(title, async () => {

@@ -1,6 +1,6 @@
 // What needs attention, each item with the buttons that resolve it.
 
-import { createRestoreButton } from "../actions/clearing.js";
+import { createDateButton, createRestoreButton } from "../actions/clearing.js";
 import { createLimitsButton } from "../actions/trustlines.js";
 import { getJson, MAX_PAGE_SIZE } from "../api.js";
 import { downloadFile } from "../components/download.js";
@@ -36,6 +36,7 @@ function createRow(record, kind, message, buttons) {
 /** @param {AttentionItem} item */
 function createItemButton({ kind, trustline_id }) {
   if (kind === "restored") return createRestoreButton();
+  if (kind === "wrong_clock") return createDateButton();
   if (kind === "outdated_source") return createWriteButton("Import", () => location.assign("#/import"));
   if (kind === "changed_bank_details") return createButton("Review", () => location.assign("#/pay"));
   if (!trustline_id) return false;
