@@ -353,27 +353,41 @@ fn lifts_share_one_upload_and_then_the_network_is_silent() {
     assert!(simulation.get_time() - simulation.get_last_frame_time() > 50 * MINUTE);
 }
 
-/// Holder 1 returns to a disk with entries that both ends have lost and replaced, and is the first to answer.
-#[test]
-#[should_panic(expected = "bug 6201")]
-fn old_record_with_replaced_entries_does_not_prevail_over_a_current_one() {
+/// The first `old_count` holders return to disks with entries that both ends have lost and replaced. The others answer
+/// after `absence`. Returns the owner's invoices.
+fn recover_beside_replaced_entries(old_count: usize, absence: Duration) -> Vec<String> {
     let mut simulation = build_network(0);
     simulation.run_for(2 * LOG_UPLOAD_DELAY);
     let backups = Vec::from_iter((0..=CUSTOMER).map(|firm| simulation.take_backup(firm)));
     assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("lost", CENT)), SAVED);
     simulation.run_for(2 * LOG_UPLOAD_DELAY);
-    let holder_backup = simulation.take_backup(HOLDERS[0]);
+    let holder_backups = HOLDERS.map(|holder| (holder, simulation.take_backup(holder)));
     for (firm, backup) in (0..).zip(backups) {
         simulation.start_fault(FaultKind::Crash(firm, CrashKind::OldDisk(backup)), SECOND);
     }
     simulation.run_for(MINUTE);
     assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("new", CENT)), SAVED);
     simulation.run_for(2 * LOG_UPLOAD_DELAY);
-    simulation.start_fault(FaultKind::Crash(HOLDERS[0], CrashKind::OldDisk(holder_backup)), SECOND);
+    for &(holder, backup) in &holder_backups[..old_count] {
+        simulation.start_fault(FaultKind::Crash(holder, CrashKind::OldDisk(backup)), SECOND);
+    }
     simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::EmptyDisk), 2 * SECOND);
-    HOLDERS[1..].iter().for_each(|&firm| simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), 6 * SECOND));
-    simulation.run_for(MINUTE);
-    assert_eq!(list_invoices(&simulation, OWNER, CUSTOMER), ["new"], "bug 6201");
+    stop_firms(&mut simulation, &HOLDERS[old_count..], absence);
+    simulation.run_for(absence + MINUTE);
+    list_invoices(&simulation, OWNER, CUSTOMER)
+}
+
+#[test]
+fn old_record_with_replaced_entries_does_not_prevail_over_a_current_one() {
+    for (old_count, absence) in [(1, SECOND), (1, 6 * SECOND), (1, DAY), (2, 6 * SECOND)] {
+        assert_eq!(recover_beside_replaced_entries(old_count, absence), ["new"], "{old_count} old, {absence:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 6201")]
+fn old_records_with_replaced_entries_do_not_prevail_over_the_peer() {
+    assert_eq!(recover_beside_replaced_entries(2, HOUR), ["new"], "bug 6201");
 }
 
 /// The owner lists a queued invoice as refused, and at once loses its disk. Meanwhile the customer queues a higher limit.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde_bytes::ByteBuf;
 
 use super::upload::format_log_count_prefix;
-use super::{RECOVERED_UNTIL_KEY, RESTORE_TIMEOUT, format_link_key};
+use super::{Gate, RECOVERED_UNTIL_KEY, RESTORE_TIMEOUT, Recovery, format_link_key};
 use crate::ledger::Violation;
 use crate::node::effects::Effect;
 use crate::node::{DisconnectReason, Node, Output};
@@ -32,6 +32,11 @@ pub(super) struct Download {
     /// The stamp of the last segment without entries, if this disk has not sent it.
     new_stamp: Option<Time>,
     has_snapshot: bool,
+    /// The stamp of its last segment, as the partner states it.
+    stated_stamp: Option<Time>,
+    /// The segments from the first new one with entries on, while a newer record may be ahead.
+    deferred_segments: Vec<ByteBuf>,
+    is_importing: bool,
     /// It has a segment that this node cannot use, so the earlier ones may be of any age.
     is_damaged: bool,
     documents: Outbox,
@@ -45,7 +50,7 @@ pub(super) struct Download {
 
 impl Download {
     pub fn is_awaited(&self) -> bool {
-        self.deadline.is_some()
+        self.deadline.is_some() || !self.deferred_segments.is_empty()
     }
 }
 
@@ -56,7 +61,7 @@ impl Node {
             && let Some(locator) = self.recovery.key.as_ref().and_then(|key| key.open_locator(bytes))
             && locator.changed_at > self.recovery.locator.changed_at
         {
-            self.handle_newer_record(now, link, locator.changed_at);
+            self.handle_newer_record(now, link, locator.changed_at, true);
             self.adopt_locator(locator);
             self.store_locator();
             self.seal_locator();
@@ -78,6 +83,7 @@ impl Node {
             let is_behind = stamp < Some(progress.sent_stamp);
             session.download = Some(Box::new(Download {
                 deadline: (!is_behind).then(|| now + RESTORE_TIMEOUT),
+                stated_stamp: stamp,
                 ..Download::default()
             }));
             if is_behind {
@@ -108,13 +114,15 @@ impl Node {
         }
     }
 
-    /// Takes the proof from `link` that a run which this disk has lost was alive at `stamp`.
-    fn handle_newer_record(&mut self, now: Time, link: LinkId, stamp: Time) {
-        if !self.is_restored() && self.get_restored_at().max(self.recovery.recovered_until) < Some(stamp) {
+    /// Takes the proof from `link` that a run which this disk has lost was alive at `stamp`. With `restarts_timeout`, a
+    /// restored node waits for its holders again.
+    fn handle_newer_record(&mut self, now: Time, link: LinkId, stamp: Time, restarts_timeout: bool) {
+        let is_news = !self.is_restored() && self.get_restored_at().max(self.recovery.recovered_until) < Some(stamp);
+        if is_news {
             self.start_restored_mode(now);
             self.outputs.push_back(Output::DataLoss(link));
         }
-        if self.is_restored() {
+        if is_news || (restarts_timeout && self.is_restored()) {
             self.await_holders(now);
         }
     }
@@ -127,12 +135,15 @@ impl Node {
 
     pub(super) fn handle_segments(&mut self, now: Time, link: LinkId, segments: Vec<ByteBuf>) -> Result<(), Violation> {
         let download = self.recovery.sessions.get_mut(&link).and_then(|session| session.download.take());
-        let mut download = download.ok_or("segments of the recovery record that this node has not asked for")?;
+        let mut download = download
+            .filter(|download| download.deferred_segments.is_empty())
+            .ok_or("segments of the recovery record that this node has not asked for")?;
         if segments.is_empty() {
             self.finish_download(link, *download);
             return Ok(());
         }
-        for bytes in segments {
+        let mut segments = segments.into_iter();
+        while let Some(bytes) = segments.next() {
             let segment =
                 self.recovery.key.as_ref().and_then(|key| key.open::<Segment>(&self.get_peer_key(link).0, &bytes));
             let is_next = |segment: &Segment| Some((segment.header.is_log, segment.header.stamp)) > download.position;
@@ -142,7 +153,18 @@ impl Node {
                 self.finish_download(link, Download { has_snapshot: false, has_foreign_logs: true, ..*download });
                 return Ok(());
             };
-            self.merge_segment(now, link, &mut download, segment);
+            let is_new =
+                self.recovery.progress.get(&link).is_none_or(|progress| progress.sent_stamp < segment.header.stamp);
+            if is_new {
+                self.handle_newer_record(now, link, segment.header.stamp, !download.is_importing);
+            }
+            if is_new && segment.header.is_log && !download.is_importing {
+                (download.deferred_segments, download.deadline) = ([bytes].into_iter().chain(segments).collect(), None);
+                self.recovery.sessions.entry(link).and_modify(|session| session.download = Some(download));
+                self.recovery.needs_review = true;
+                return Ok(());
+            }
+            self.merge_segment(now, &mut download, segment, is_new);
         }
         download.deadline = download.deadline.map(|_| now + RESTORE_TIMEOUT);
         if let Some(session) = self.recovery.sessions.get_mut(&link) {
@@ -152,18 +174,42 @@ impl Node {
         Ok(())
     }
 
-    fn merge_segment(
-        &mut self,
-        now: Time,
-        holder: LinkId,
-        download: &mut Download,
-        Segment { header, items }: Segment,
-    ) {
-        let is_new = self.recovery.progress.get(&holder).is_none_or(|progress| progress.sent_stamp < header.stamp);
+    /// Continues the downloads whose entries have waited. After a loss at both ends, an older record can have entries that
+    /// the two have since replaced. So the newest goes first, once the holders have said what they store.
+    pub(super) fn resume_downloads(&mut self, now: Time) {
+        let (holders, Recovery { sessions, gate, .. }) = (self.list_holders(), &*self.recovery);
+        let heard_count = holders
+            .iter()
+            .filter(|link| {
+                sessions.get(link).is_some_and(|session| session.has_inventory)
+                    || self.recovery.answers.contains_key(link)
+            })
+            .count();
+        let has_timed_out = *gate == Gate::Overdue && (2 * heard_count >= holders.len() || !self.is_restored());
+        if !(heard_count == holders.len() || has_timed_out || *gate == Gate::Open) {
+            return;
+        }
+        let downloads = sessions.iter().filter_map(|(link, session)| Some((*link, session.download.as_ref()?)));
+        // Only a holder's download has a timeout, and only while the gate is closed.
+        let is_ahead =
+            |link, download: &Download| download.is_awaited() && holders.contains(&link) && *gate != Gate::Open;
+        let newest = downloads
+            .filter(|(link, download)| !download.deferred_segments.is_empty() || is_ahead(*link, download))
+            .max_by_key(|(_, download)| download.stated_stamp);
+        let Some((link, _)) = newest.filter(|(_, download)| !download.deferred_segments.is_empty()) else { return };
+        let Some(download) = self.recovery.sessions.get_mut(&link).and_then(|session| session.download.as_mut()) else {
+            return;
+        };
+        (download.is_importing, download.deadline) = (true, Some(now + RESTORE_TIMEOUT));
+        let segments = std::mem::take(&mut download.deferred_segments);
+        let _has_download = self.handle_segments(now, link, segments);
+        self.recovery.needs_review = true;
+    }
+
+    fn merge_segment(&mut self, now: Time, download: &mut Download, Segment { header, items }: Segment, is_new: bool) {
         (download.position, download.max_stamp) =
             (Some((header.is_log, header.stamp)), download.max_stamp.max(header.stamp));
         if is_new {
-            self.handle_newer_record(now, holder, header.stamp);
             download.new_stamp = download.new_stamp.max(Some(header.stamp));
         }
         if header.starts_snapshot {
@@ -274,7 +320,7 @@ impl Node {
     }
 
     pub(super) fn get_download_timeout(&self) -> Option<Time> {
-        if self.recovery.gate == super::Gate::Open {
+        if self.recovery.gate == Gate::Open {
             return None;
         }
         let sessions = self.list_holders().into_iter().filter_map(|link| self.recovery.sessions.get(&link));

@@ -282,7 +282,7 @@ impl Node {
                 if std::mem::replace(&mut session.has_inventory, true) {
                     return Err("a second inventory of the recovery record".into());
                 }
-                session.accepts_logs = accepts_logs;
+                (session.accepts_logs, self.recovery.needs_review) = (accepts_logs, true);
                 self.handle_inventory(now, link, locator, last_stamp);
             }
             RecoveryMessage::Segments(segments) => self.handle_segments(now, link, segments)?,
@@ -487,6 +487,7 @@ impl Node {
             self.recovery.gate = Gate::Overdue;
         }
         self.expire_downloads(now);
+        self.resume_downloads(now);
         self.review_answers(now);
         if self.recovery.gate == Gate::Open {
             self.resume_links(now);

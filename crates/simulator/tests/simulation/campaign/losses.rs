@@ -246,7 +246,9 @@ impl LossInjector {
                 "report: firms {firms:?} are not both told of their loss"
             );
         }
-        count_event(if firms.iter().all(|&firm| is_told(firm)) { "both owners told" } else { "an owner not told" });
+        let [aware_count, told_count] =
+            [firms.map(knows_loss), firms.map(is_told)].map(|flags| flags.map(u8::from).iter().sum::<u8>());
+        count_event(&format!("{aware_count} nodes know of their loss, and {told_count} owners are told"));
         Ok(())
     }
 }
