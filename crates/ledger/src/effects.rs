@@ -51,9 +51,9 @@ pub enum ReservationStage {
 pub enum LedgerEffect {
     /// Answer a submitted document.
     Reply(RequestId, Result<DocumentState, SubmitError>),
-    /// The stored document at this outbox position is refused. If [`Effects::has_holders`], call
+    /// The stored document at this outbox position is refused at this time. If [`Effects::has_holders`], call
     /// [`Replica::list_refusal`](crate::Replica::list_refusal) once the loss of this disk cannot undo that.
-    Refused(LinkId, u64, Rejection),
+    Refused(LinkId, u64, Rejection, Time),
     /// Send a message.
     Send(ConnectionId, LedgerMessage),
     /// The follower's log is durable, so it can announce its head.

@@ -44,7 +44,7 @@ pub const IGNORED_LOGS_KEY: &str = "local/ignored-logs";
 pub const ENDED_SECTION: &str = "ended_documents";
 /// The value for a withdrawn document in [`ENDED_SECTION`].
 pub const WITHDRAWN: &[u8] = b"withdrawn";
-/// The value for a refused one starts with this. Its encoded [`Rejection`](crate::ledger::Rejection) may follow.
+/// The value for a refused one starts with this. Its encoded [`Rejection`](crate::ledger::Rejection) and time may follow.
 pub const REFUSED: &[u8] = b"refused";
 
 const NONCE_BYTES: usize = 24;

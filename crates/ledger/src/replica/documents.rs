@@ -313,10 +313,11 @@ impl Replica {
         match result {
             Err(_) if self.outbox.find_rejection(position).is_some() => {}
             Err(rejection) if pending.is_stored && !is_skipped(&rejection) => {
-                effects.emit(LedgerEffect::Refused(self.connection.link, position, rejection.clone()));
-                self.outbox.mark_refused(position, rejection);
+                let refused_at = pending.earlier_rejection.as_ref().map_or(clocks.wall_time, |earlier| earlier.1);
+                effects.emit(LedgerEffect::Refused(self.connection.link, position, rejection.clone(), refused_at));
+                self.outbox.mark_refused(position, (rejection, refused_at));
                 if !effects.has_holders() {
-                    self.list_refusal(position, clocks, effects);
+                    self.list_refusal(position, effects);
                 }
             }
             result => self.remove_document(position, result, effects),
@@ -324,13 +325,14 @@ impl Replica {
     }
 
     /// Completes [`LedgerEffect::Refused`]: moves the document at `position` from the outbox to the owner's refusals.
-    pub fn list_refusal(&mut self, position: u64, clocks: Clocks, effects: &mut dyn Effects) {
-        let Some((pending, rejection)) = self.outbox.get(position).zip(self.outbox.find_rejection(position).cloned())
+    pub fn list_refusal(&mut self, position: u64, effects: &mut dyn Effects) {
+        let Some((pending, (rejection, refused_at))) =
+            self.outbox.get(position).zip(self.outbox.find_rejection(position).cloned())
         else {
             return;
         };
         let (link, document) = (self.connection.link, pending.get_document().clone());
-        effects.write_refusal(Refusal { link, document, rejection: rejection.clone(), refused_at: clocks.wall_time });
+        effects.write_refusal(Refusal { link, document, rejection: rejection.clone(), refused_at });
         self.remove_document(position, Err(rejection), effects);
     }
 

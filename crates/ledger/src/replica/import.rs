@@ -92,7 +92,7 @@ impl Replica {
         &mut self,
         position: u64,
         is_withdrawn: bool,
-        rejection: Option<Rejection>,
+        rejection: Option<(Rejection, crate::Time)>,
         effects: &mut dyn Effects,
     ) {
         self.outbox.advance_position(crate::Time(position as i64).shift(1));

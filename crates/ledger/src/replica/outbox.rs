@@ -22,8 +22,8 @@ pub(super) struct PendingDocument {
     pub is_paused: bool,
     /// It comes from the disk, and is not sent until the holders show that no lost run has withdrawn or refused it.
     pub awaits_holders: bool,
-    /// The cause for which an earlier run has refused it.
-    pub earlier_rejection: Option<Box<Rejection>>,
+    /// Why and when an earlier run has refused it.
+    pub earlier_rejection: Option<Box<(Rejection, Time)>>,
     /// [`Outbox::unblock_count`] when it was last proposed.
     unblock_count: u64,
 }
@@ -53,7 +53,7 @@ pub(super) struct Outbox {
     skipped: BTreeSet<u64>,
     blocked: Vec<u64>,
     /// The refused documents whose refusal is not listed yet. They are never sent again, and restrict nothing.
-    refused: BTreeMap<u64, Rejection>,
+    refused: BTreeMap<u64, (Rejection, Time)>,
     next_position: u64,
     has_submissions: bool,
     /// The documents below this position come from the disk.
@@ -207,7 +207,7 @@ impl Outbox {
     }
 
     /// Keeps the document at `position` only for its owner's view, until its `rejection` is listed.
-    pub fn mark_refused(&mut self, position: u64, rejection: Rejection) {
+    pub fn mark_refused(&mut self, position: u64, rejection: (Rejection, Time)) {
         let Some(pending) = self.documents.get_mut(&position) else { return };
         pending.may_be_logged = false;
         self.remove_from_queues(position);
@@ -215,7 +215,7 @@ impl Outbox {
     }
 
     /// Returns the rejection that [`Outbox::mark_refused`] has recorded for `position`.
-    pub fn find_rejection(&self, position: u64) -> Option<&Rejection> {
+    pub fn find_rejection(&self, position: u64) -> Option<&(Rejection, Time)> {
         self.refused.get(&position)
     }
 

@@ -115,7 +115,10 @@ impl Replica {
                 continue;
             };
             pending.may_be_logged = false;
-            let cause = pending.earlier_rejection.as_deref().cloned().unwrap_or(Rejection::Invalid(CAUSE.into()));
+            let cause = pending
+                .earlier_rejection
+                .as_ref()
+                .map_or(Rejection::Invalid(CAUSE.into()), |earlier| earlier.0.clone());
             let refusal = pending.record.is_outdated.then_some(Err(cause));
             if let Some(result) = self.find_pending_result(position, effects).or(refusal) {
                 self.resolve_document(position, result, clocks, effects);

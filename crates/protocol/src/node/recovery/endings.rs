@@ -30,12 +30,12 @@ impl Node {
     }
 
     /// Takes a [`LedgerEffect::Refused`](crate::ledger::LedgerEffect::Refused).
-    pub(in crate::node) fn record_refusal(&mut self, now: Time, link: LinkId, position: u64, rejection: &Rejection) {
+    pub(in crate::node) fn record_refusal(&mut self, link: LinkId, position: u64, rejection: (Rejection, Time)) {
         if self.recovery.key.is_none() {
             return;
         }
-        let (key, value) = (self.format_ending_key(link, position), [REFUSED, &wire::encode(rejection)].concat());
-        self.write_record(Record { key: key.clone(), stamp: now.shift(self.wall_clock_offset), value: Some(value) });
+        let (key, value) = (self.format_ending_key(link, position), [REFUSED, &wire::encode(&rejection)].concat());
+        self.write_record(Record { key: key.clone(), stamp: rejection.1, value: Some(value) });
         self.recovery.unlisted_refusals.insert(key, UnlistedRefusal { link, position, holders: BTreeSet::new() });
         self.recovery.needs_review = true;
     }
@@ -45,7 +45,7 @@ impl Node {
     }
 
     /// Lists the refusals that enough holders have. A restored node uploads nothing, so it lists all.
-    pub(super) fn list_stored_refusals(&mut self, now: Time) {
+    pub(super) fn list_stored_refusals(&mut self) {
         let holders = if self.is_restored() { Vec::new() } else { self.list_holders() };
         self.effects.has_holders = !holders.is_empty();
         let sessions = &self.recovery.sessions;
@@ -57,9 +57,7 @@ impl Node {
                 || (has_peer && !missing.any(|holder| sessions.contains_key(holder)))
         };
         for (_, refusal) in Vec::from_iter(self.recovery.unlisted_refusals.extract_if(.., is_stored)) {
-            let state = &mut self.links[refusal.link.get_index()];
-            let clocks = state.get_clocks(now, self.wall_clock_offset);
-            state.replica.list_refusal(refusal.position, clocks, &mut self.effects);
+            self.links[refusal.link.get_index()].replica.list_refusal(refusal.position, &mut self.effects);
             self.activate_link(refusal.link);
         }
     }

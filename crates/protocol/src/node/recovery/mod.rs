@@ -493,7 +493,7 @@ impl Node {
             self.resume_links(now);
         }
         self.advance_uploads(now);
-        self.list_stored_refusals(now);
+        self.list_stored_refusals();
     }
 
     /// Returns whether the only timer is that of the next upload of entries.
