@@ -15,7 +15,7 @@ it after one second without an answer ([805](bugs/805.md)).
 | **Quorums** (chosen) | A refusal is listed once a majority has it. Documents of earlier runs are sent once half have answered. One absent holder delays neither |
 
 Until it is listed, a refused document stays in the outbox with the reason `holders`. It is never sent again, and restricts nothing. Its setting has the cause, so
-a restart or a lost disk lists the true one. A client that submits a waiting document again releases it, because that is a new decision.
+a restart or a lost disk lists the true one. A client that submits a waiting document again releases it, because that is a new decision. The owner's confirmation releases all.
 
 ## What no design avoids
 A withdrawal cannot wait for holders: it is needed while the peer is away, and that may be the only holder. Compare two runs. In the first, a node restarts with a queued

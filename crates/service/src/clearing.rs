@@ -48,7 +48,7 @@ impl Service {
         }
     }
 
-    /// Applies `change`. A value of `enabled` also confirms a restore.
+    /// Applies `change`. A value of `enabled` also confirms a restore, and the documents that wait for holders.
     pub async fn set_clearing(&self, change: ClearingChange) -> Result<Clearing, ServiceError> {
         if change.enabled.is_none() && change.hours.is_none() && change.default_set_off.is_none() {
             return Err(ServiceError::invalid("give enabled, hours or default_set_off"));
@@ -85,6 +85,8 @@ impl Service {
         if confirmed_restore.is_some() {
             let now = self.engine.read_time();
             self.engine.update(move |node| node.confirm_restore(now)).await;
+        } else if change.enabled.is_some() {
+            self.engine.update(Node::confirm_outbox).await;
         }
         self.engine.store_decisions().await;
         Ok(self.get_clearing().await)

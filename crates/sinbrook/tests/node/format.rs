@@ -216,6 +216,8 @@ fn check_change_feed(format_version: u8) {
     let names = if format_version == 3 { &["mill", "kiosk", "bakery", "farm"][..] } else { &["mill", "kiosk"] };
     let mut nodes: Vec<_> = names.iter().map(|name| load_node(&archive, name)).collect();
     start_nodes(&mut nodes);
+    // Two of the mill's holders do not run, so its queued invoice waits for this confirmation.
+    nodes[0].run_json(&["clearing", "off"]);
     wait_for_agreement(&nodes[0], &nodes[1], TrustlineId::from_keys(nodes[0].public_key, nodes[1].public_key));
     for peer in &nodes[2..] {
         let trustline = TrustlineId::from_keys(nodes[0].public_key, peer.public_key);

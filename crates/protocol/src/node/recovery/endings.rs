@@ -62,6 +62,11 @@ impl Node {
         }
     }
 
+    /// Takes the owner's word that the documents of earlier runs still apply, so that they no longer wait for the holders.
+    pub fn confirm_outbox(&mut self) {
+        self.set_outbox_waiting(false);
+    }
+
     /// Stops or resumes the sending of the documents that are queued now.
     pub(super) fn set_outbox_waiting(&mut self, is_waiting: bool) {
         if std::mem::replace(&mut self.recovery.is_outbox_waiting, is_waiting) != is_waiting {

@@ -35,7 +35,7 @@ const QUEUE_REASONS = {
   peer_offline: "The other firm is offline.",
   peer_upgrade: "The other firm must upgrade its node first.",
   peer_not_open: "The other firm has not opened the trustline yet.",
-  holders: "It waits for the partners that hold your recovery record.",
+  holders: "It waits for the partners that hold your recovery record. Saving the clearing switch ends that wait.",
   reservation: "It waits for a set-off that is under way.",
   no_answer: "The other firm has not answered yet.",
   key_blocked: "The other firm's key is blocked.",
