@@ -136,7 +136,7 @@ impl OpenLog<'_> {
             match stored.entry.operation {
                 _ if stored.entry.booked_at > last_time => break,
                 Operation::Reserve(_) => {}
-                Operation::Settle(settle) if self.is_anticipated(settle)? => {}
+                Operation::Settle(settle) if self.is_anticipated(ledger, settle)? => {}
                 _ => return Ok(Some("the peer has not confirmed an entry that is dated in that period")),
             }
         }
@@ -150,12 +150,12 @@ impl OpenLog<'_> {
 
     /// Returns whether the file is a journal that already has the effect of the unconfirmed `settle`. It accrues an edge
     /// only if the lift's other edge is committed in the period.
-    fn is_anticipated(&self, settle: Settle) -> Result<bool, ReportError> {
+    fn is_anticipated(&self, ledger: &dyn LedgerReader, settle: Settle) -> Result<bool, ReportError> {
         if !matches!(self.kind, FileKind::Journal) {
             return Ok(false);
         }
         let (edges, lift_id) =
-            (list_accrued_edges(self.snapshot, self.scope.period.get_dates()[1])?, settle.lift_id.to_string());
+            (list_accrued_edges(self.snapshot, ledger, self.scope.period.get_dates()[1])?, settle.lift_id.to_string());
         let is_accrued = edges.iter().any(|(link, id, _)| *link == self.trustline.link && *id == lift_id);
         Ok(is_accrued == (settle.outcome != Outcome::Aborted))
     }

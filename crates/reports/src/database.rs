@@ -16,9 +16,10 @@ const MAX_SEQUENCE: u64 = (1 << SEQUENCE_BITS) - 1;
 
 /// Books of any other version are rebuilt, and earlier ones keep `heads` and `changes`. Raise it with every change of the
 /// other tables or of the allocation rule.
-pub(super) const FORMAT_VERSION: i32 = 11;
+pub(super) const FORMAT_VERSION: i32 = 12;
 
-/// The integer literals are discriminants of [`MovementKind`]. `events` has the movements that are no items.
+/// The integer literals are discriminants of [`MovementKind`]. `events` has the movements that are neither items nor
+/// [edges of lifts](crate::lift_edges). [The feed](crate::feed) describes `changes`.
 pub(super) const TABLES: &str = "
     CREATE TABLE heads (link INTEGER PRIMARY KEY, is_sequencer, entry_count, hash);
     CREATE TABLE states (link INTEGER PRIMARY KEY, state, assumed_final_at);
@@ -43,7 +44,9 @@ pub(super) const TABLES: &str = "
     CREATE TABLE notices (link INTEGER, date INTEGER, ordinal, first_id, last_id, receivable, payable, bilateral,
         PRIMARY KEY (link, date)) WITHOUT ROWID;
     CREATE INDEX notices_by_date ON notices (date);
-    CREATE TABLE aborted_edges (id INTEGER PRIMARY KEY, booked_at, direction, number TEXT, amount);
+    CREATE TABLE lift_days (link INTEGER, date INTEGER, first_sequence, last_sequence, balance_change,
+        PRIMARY KEY (link, date)) WITHOUT ROWID;
+    CREATE TABLE date_resets (id INTEGER PRIMARY KEY, booked_at);
     CREATE TABLE cleared (minute INTEGER PRIMARY KEY, receivable, payable, bilateral);";
 
 /// The number of consecutive entries that one row of `number_blocks` covers.
@@ -61,6 +64,8 @@ pub(super) struct EntryId(pub i64);
 impl EntryId {
     /// The `source_id` of the allocations of a bilateral set-off, which has no item of its own.
     pub const BILATERAL: Self = Self(0);
+    /// The `source_id` of a provisional set-off or a restore. That of any other event is its negated position.
+    pub const LIFT_EDGE: Self = Self(-i64::MAX);
 
     pub fn new(link: LinkId, sequence: u64) -> Self {
         Self(i64::from(link.0) << SEQUENCE_BITS | sequence.min(MAX_SEQUENCE) as i64)

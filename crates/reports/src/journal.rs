@@ -6,9 +6,10 @@ use std::io::Write;
 use rusqlite::{Row, params};
 use sinbrook_formats::calendar::to_civil_date;
 use sinbrook_protocol::{Amount, Date, LinkId};
-use sinbrook_sqlite::sql::query_rows;
+use sinbrook_sqlite::sql::{find_row, query_rows};
 
 use super::database::{Direction, MovementKind};
+use super::lift_edges::{LIFT_EDGES, load_edges};
 use super::notices::NoticeRow;
 use super::period::{MICROSECONDS_PER_DAY, Period};
 use super::snapshot::{Snapshot, Trustline};
@@ -38,20 +39,10 @@ const POSTINGS: &str = "
     WHERE +kind IN (4, 10, 11) AND booked_at / ?3 BETWEEN ?1 AND ?2
     ORDER BY 1, 2, 3, 4, 5";
 
-/// The link, the lift id and the change of the balance of each edge that was open at the end of date `?1`, while
-/// the lift's other edge was final. `?2` has the edges that are still open, in JSON. `?3` is the length of a day.
-const AWAITED_EDGES: &str = "
-    SELECT link, number, iif(direction = 0, -amount, amount) AS change FROM (
-        SELECT id >> 40 AS link, number, direction, amount FROM items
-        WHERE kind = 3 AND booked_at / ?3 > ?1
-        UNION ALL SELECT entry_id >> 40, number, direction, iif(kind = 7, amount, -amount) FROM events
-        WHERE kind IN (7, 8) AND booked_at / ?3 > ?1
-        UNION ALL SELECT id >> 40, number, direction, amount FROM aborted_edges WHERE booked_at / ?3 > ?1
-        UNION ALL SELECT value ->> 0, value ->> 1, value ->> 2, value ->> 3 FROM json_each(?2))
-    WHERE (number, change) IN (
-        SELECT number, sum(iif(direction = 0, amount, -amount)) FROM items
-        WHERE kind = 3 AND booked_at / ?3 <= ?1 GROUP BY number)
-    ORDER BY 1, 2, 3";
+/// The id and the amount of each lift that had only one final edge at the end of date `?1`. `?2` is the length of a day.
+const UNBALANCED_LIFTS: &str = "
+    SELECT number, sum(iif(direction = 0, amount, -amount)) AS net_amount FROM items
+    WHERE kind = 3 AND NOT was_provisional AND booked_at / ?2 <= ?1 GROUP BY number HAVING net_amount != 0";
 
 /// What the postings of one transaction have in common.
 #[derive(Clone, Copy, PartialEq)]
@@ -73,7 +64,7 @@ pub fn write_journal(
     let names = snapshot.trustlines.iter().map(|trustline| snapshot.read_first_peer_name(ledger, trustline.link));
     let names = names.map(|name| Ok(escape_text(&name?))).collect::<Result<Vec<_>, ReportError>>()?;
     write_declarations(snapshot, &names, period, output)?;
-    let ([first_date, last_date], accruals) = (period.get_dates(), Accruals { snapshot, names: &names });
+    let ([first_date, last_date], accruals) = (period.get_dates(), Accruals { snapshot, ledger, names: &names });
     if period.from.is_some() {
         accruals.write_transactions(Date(first_date.0 - 1), first_date, true, output)?;
     }
@@ -103,25 +94,42 @@ pub fn write_journal(
     accruals.write_transactions(last_date, end_date, false, output)
 }
 
-/// Returns the rows of [`AWAITED_EDGES`]. They follow from the snapshot alone, and no entry of a later day changes them.
+/// Returns the link, the lift id and the change of the balance of each edge that was open at the end of `end_date`, while
+/// the lift's other edge was final. No entry of a later day changes them.
 pub(super) fn list_accrued_edges(
     snapshot: &Snapshot,
+    ledger: &dyn LedgerReader,
     end_date: Date,
 ) -> Result<Vec<(LinkId, String, Amount)>, ReportError> {
+    if find_row(&snapshot.connection, UNBALANCED_LIFTS, params![end_date.0, MICROSECONDS_PER_DAY], |_| Ok(()))?
+        .is_none()
+    {
+        return Ok(Vec::new());
+    }
+    load_edges(snapshot, ledger, None, [Date(end_date.0 + 1), Date(i32::MAX)])?;
+    let sql = format!(
+        "SELECT link, number, change FROM (
+             SELECT id >> 40 AS link, number, iif(direction = 0, -amount, amount) AS change FROM items
+             WHERE kind = 3 AND booked_at / ?2 > ?1
+             UNION ALL SELECT id >> 40, number, balance_change FROM {LIFT_EDGES} WHERE booked_at / ?2 > ?1
+             UNION ALL SELECT value ->> 0, value ->> 1, value ->> 2 FROM json_each(?3))
+         WHERE (number, change) IN ({UNBALANCED_LIFTS}) ORDER BY 1, 2, 3"
+    );
     let open_edges = Vec::from_iter(snapshot.trustlines.iter().flat_map(|trustline| {
         trustline.record.state.reservations.iter().map(|open| {
             let direction = trustline.get_direction(open.get_upstream());
-            (trustline.link.0, open.reserve.lift_id.to_string(), direction as u8, open.reserve.amount.0)
+            (trustline.link.0, open.reserve.lift_id.to_string(), direction.to_balance(-open.reserve.amount).0)
         })
     }));
     let decode_edge = |row: &Row<'_>| Ok((LinkId(row.get(0)?), row.get(1)?, Amount(row.get(2)?)));
-    let parameters = params![end_date.0, serde_json::to_string(&open_edges)?, MICROSECONDS_PER_DAY];
-    Ok(query_rows(&snapshot.connection, AWAITED_EDGES, parameters, decode_edge)?)
+    let parameters = params![end_date.0, MICROSECONDS_PER_DAY, serde_json::to_string(&open_edges)?];
+    Ok(query_rows(&snapshot.connection, &sql, parameters, decode_edge)?)
 }
 
 /// The missing halves of set-offs. A period accrues them at its end, and the next one reverses that at its start.
 struct Accruals<'a> {
     snapshot: &'a Snapshot,
+    ledger: &'a dyn LedgerReader,
     names: &'a [String],
 }
 
@@ -133,7 +141,7 @@ impl Accruals<'_> {
         is_reversal: bool,
         output: &mut dyn Write,
     ) -> Result<(), ReportError> {
-        for (link, lift_id, change) in list_accrued_edges(self.snapshot, end_date)? {
+        for (link, lift_id, change) in list_accrued_edges(self.snapshot, self.ledger, end_date)? {
             let (trustline, name) = (&self.snapshot.trustlines[link.get_index()], &self.names[link.get_index()]);
             let (account, commodity) = (format_account(trustline, name), format_commodity(trustline));
             let (subject, change) = if is_reversal { ("Reversal of set-off", -change) } else { ("Set-off", change) };

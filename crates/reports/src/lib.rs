@@ -22,6 +22,7 @@ mod firms;
 pub mod history;
 pub mod journal;
 mod ledger_reader;
+mod lift_edges;
 mod link_status;
 pub mod lists;
 mod movement;

@@ -13,24 +13,27 @@ use utoipa::ToSchema;
 
 use super::database::{Direction, EntryId, Item, ItemKind, MovementKind, SET_OFF_ALLOCATIONS};
 use super::firms::Firm;
+use super::lift_edges::LIFT_EDGES;
 use super::notices::NoticeRow;
 use super::period::Period;
 use super::snapshot::Snapshot;
 use super::{FirmHistory, ReportError};
 
-/// Every invoice, allocation and event, with the same parameters. An entry's own movement precedes those that it caused.
-/// The source of an event is its negated position.
-const ALL_MOVEMENTS: &str = "
-    SELECT * FROM (
-        SELECT id AS entry_id, id AS source_id, booked_at, NULL AS item_id, NULL, NULL FROM items
-        WHERE id BETWEEN ?1 AND ?2 AND +booked_at BETWEEN ?3 AND ?4 AND kind = 0
-        UNION ALL
-        SELECT entry_id, source_id, booked_at, item_id, amount, remainder FROM allocations
-        WHERE entry_id BETWEEN ?1 AND ?2 AND booked_at BETWEEN ?3 AND ?4
-        UNION ALL
-        SELECT entry_id, -position, booked_at, NULL, NULL, NULL FROM events
-        WHERE entry_id BETWEEN ?1 AND ?2 AND booked_at BETWEEN ?3 AND ?4)
-    ORDER BY entry_id, source_id != entry_id, source_id < 0, source_id = 0, abs(source_id), item_id";
+/// Every invoice, allocation and event, with the same parameters. The source of an event is its negated position. The last
+/// column marks a change of the amount over the limit, which follows from all other movements of its entry.
+const BOOKED_MOVEMENTS: &str = "
+    SELECT id AS entry_id, id AS source_id, booked_at, NULL AS item_id, NULL, NULL, 0 AS is_last FROM items
+    WHERE id BETWEEN ?1 AND ?2 AND +booked_at BETWEEN ?3 AND ?4 AND kind = 0
+    UNION ALL
+    SELECT entry_id, source_id, booked_at, item_id, amount, remainder, 0 FROM allocations
+    WHERE entry_id BETWEEN ?1 AND ?2 AND booked_at BETWEEN ?3 AND ?4
+    UNION ALL
+    SELECT entry_id, -position, booked_at, NULL, NULL, NULL, kind = 9 FROM events
+    WHERE entry_id BETWEEN ?1 AND ?2 AND booked_at BETWEEN ?3 AND ?4";
+
+/// An entry's own movement precedes those that it caused.
+const MOVEMENT_ORDER: &str =
+    "ORDER BY entry_id, source_id != entry_id, source_id < 0, source_id = 0, is_last, abs(source_id), item_id";
 
 /// One event on one trustline.
 #[derive(Debug, Serialize, ToSchema)]
@@ -107,15 +110,16 @@ impl MovementReader<'_> {
     /// Returns the movements of one entry, without provisional ones.
     pub(super) fn read_entry(&self, id: EntryId) -> Result<Vec<Movement>, ReportError> {
         let mut movements = Vec::new();
-        self.visit_movements(ALL_MOVEMENTS, [id.0, id.0, i64::MIN, i64::MAX], |movement| {
-            let is_provisional = matches!(movement.kind, MovementKind::ProvisionalSetOff | MovementKind::Restore);
-            movements.extend((!is_provisional).then_some(movement));
+        let sql = format!("SELECT * FROM ({BOOKED_MOVEMENTS}) {MOVEMENT_ORDER}");
+        self.visit_movements(&sql, [id.0, id.0, i64::MIN, i64::MAX], |movement| {
+            movements.push(movement);
             Ok(())
         })?;
         Ok(movements)
     }
 
     /// Passes the movements of a statement to `visit`, oldest first, but with the two edges of a lift together.
+    /// Unless it `has_only_set_offs`, the period's [`LIFT_EDGES`] must be loaded.
     pub(super) fn visit_period(
         &self,
         has_only_set_offs: bool,
@@ -130,7 +134,12 @@ impl MovementReader<'_> {
          ORDER BY min(allocations.booked_at) OVER edges, min(entry_id) OVER edges,
              entry_id, source_id = 0, source_id, item_id"
         );
-        let sql = if has_only_set_offs { &set_offs } else { ALL_MOVEMENTS };
+        let all_movements = format!(
+            "SELECT * FROM ({BOOKED_MOVEMENTS} UNION ALL SELECT id, {}, booked_at, NULL, NULL, NULL, 0 FROM {LIFT_EDGES}
+             WHERE kind IS NOT NULL AND booked_at BETWEEN ?3 AND ?4) {MOVEMENT_ORDER}",
+            EntryId::LIFT_EDGE.0
+        );
+        let sql = if has_only_set_offs { &set_offs } else { &all_movements };
         let ((first_id, last_id), (first_time, last_time)) = (EntryId::get_range(link), period.get_bounds());
         self.visit_movements(sql, [first_id, last_id, first_time.0, last_time.0], visit)
     }
@@ -165,8 +174,15 @@ impl MovementReader<'_> {
         let (kind, reference, direction, amount) = match source.0 {
             0 => (MovementKind::BilateralSetOff, String::new(), trustline.get_direction(Side::Sequencer), Amount::ZERO),
             ..0 => {
-                let sql = "SELECT kind, number, direction, amount, remainder FROM events WHERE position = ?";
-                query_row(connection, sql, [-source.0], |row| {
+                let (sql, key) = match source {
+                    EntryId::LIFT_EDGE => {
+                        ("SELECT kind, number, direction, amount, NULL FROM settled_edges WHERE id = ?", entry.0)
+                    }
+                    _ => {
+                        ("SELECT kind, number, direction, amount, remainder FROM events WHERE position = ?", -source.0)
+                    }
+                };
+                query_row(connection, sql, [key], |row| {
                     remainder = row.get::<_, Option<i64>>(4)?.map(Amount);
                     Ok((row.get(0)?, row.get(1)?, row.get(2)?, Amount(row.get(3)?)))
                 })?

@@ -1,6 +1,7 @@
 //! What every query reads: the books at one moment, and their trustlines.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
@@ -147,14 +148,14 @@ impl Trustline {
         Ok(false)
     }
 
-    /// Passes the entries from `first_sequence` to the record's head to `visit`, in bounded memory.
+    /// Passes the entries with `sequences`, which the record must cover, to `visit`, in bounded memory.
     pub(super) fn visit_entries(
         &self,
         ledger: &dyn LedgerReader,
-        mut first_sequence: u64,
+        sequences: RangeInclusive<u64>,
         mut visit: impl FnMut(&StoredEntry) -> Result<(), ReportError>,
     ) -> Result<(), ReportError> {
-        let entry_count = self.record.state.head.entry_count;
+        let (mut first_sequence, entry_count) = sequences.into_inner();
         while first_sequence <= entry_count {
             let last_sequence = entry_count.min(first_sequence + READ_BATCH_SIZE - 1);
             let entries = ledger.read_entry_ranges(vec![(self.link, first_sequence..=last_sequence)])?;

@@ -91,8 +91,7 @@ impl Download {
                 snapshot.check_set_off_currency(&profile.currency, period)?;
             }
             let scope = StatementScope { kind, link: scope.link, period, provisional_from };
-            let statement =
-                Statement::prepare(snapshot, &profile, scope, |link| snapshot.read_firm_history(ledger, link))?;
+            let statement = Statement::read(snapshot, ledger, &profile, scope)?;
             let evidence = match has_evidence
                 .then(|| Evidence::collect(&statement, ledger, &service.identity))
                 .transpose()

@@ -1,7 +1,7 @@
 //! Applies entries with the ledger's own rule, and records what each does to the balance.
 
 use rusqlite::{Connection, Result, params};
-use sinbrook_protocol::ledger::{self, Applied, Entry, Operation, Outcome, Reservation, Side, TrustlineState};
+use sinbrook_protocol::ledger::{Applied, Entry, Operation, Outcome, Reservation, Side, TrustlineState};
 use sinbrook_protocol::{Amount, LinkId, Time, TrustlineId};
 use sinbrook_sqlite::row_store;
 use sinbrook_sqlite::sql::execute_statement;
@@ -9,6 +9,7 @@ use sinbrook_sqlite::sql::execute_statement;
 use super::item_buffer::ItemBuffer;
 use super::recorder::{DocumentFinder, Recorder};
 use crate::database::{Direction, EntryId, MovementKind};
+use crate::lift_edges::classify_edge;
 use crate::provisional::build_finalization;
 use crate::{DeferredError, ReportError};
 
@@ -80,6 +81,10 @@ impl<'a> BookedLog<'a> {
             (state.get_debt(peer_side), [peer_side, own_side].map(|debtor| state.get_provisional_amount(debtor)))
         };
         let (old_balance, old_provisional) = read_amounts(&self.state);
+        if entry.booked_at < self.state.booked_at {
+            let row = [EntryId::new(link, sequence).0, entry.booked_at.0];
+            execute_statement(connection, "INSERT INTO date_resets VALUES (?, ?)", row)?;
+        }
         let settled = match &entry.operation {
             Operation::Settle(settle) => {
                 self.state.find_reservation(settle.lift_id).map(|open| (*open, settle.outcome))
@@ -106,11 +111,9 @@ impl<'a> BookedLog<'a> {
         let result = self.state.apply(entry, &mut recorder);
         recorder.error.take_result()?;
         let applied = result?;
-        match settled {
-            Some((reservation, Outcome::Aborted)) => recorder.record_abort(&reservation)?,
-            // A final lift has become an item, which took the reservation.
-            Some(_) => recorder.lift.map_or(Ok(()), |reservation| recorder.record_provisional_lift(&reservation))?,
-            None => {}
+        // A final lift has become an item, which took the reservation.
+        if let Some((reservation, outcome)) = settled.filter(|_| recorder.lift.is_some()) {
+            recorder.record_lift_edge(&reservation, outcome)?;
         }
         let (balance, provisional) = read_amounts(&self.state);
         recorder.record_limit_excess(balance - old_balance)?;
@@ -154,20 +157,17 @@ impl<'a> BookedLog<'a> {
 }
 
 impl Recorder<'_> {
-    /// Records the edge with the direction of the debt that a commit would have lowered.
-    fn record_abort(&self, reservation: &Reservation) -> Result<()> {
-        let (ledger::Reserve { lift_id, amount, .. }, booked_at) = (reservation.reserve, self.entry.booked_at);
-        let direction = Direction::from_sides(reservation.get_upstream(), self.own_side);
-        let row = params![self.id.0, booked_at.0, direction, lift_id.to_string(), amount.0];
-        execute_statement(self.connection, "INSERT INTO aborted_edges VALUES (?, ?, ?, ?, ?)", row)
-    }
-
-    fn record_provisional_lift(&mut self, &Reservation { debtor, reserve, .. }: &Reservation) -> Result<()> {
-        let kind = match reserve.direction {
-            ledger::Direction::Cancel => MovementKind::ProvisionalSetOff,
-            ledger::Direction::Restore => MovementKind::Restore,
-        };
-        self.record_movement(kind, debtor.get_opposite(), &reserve.lift_id.to_string(), reserve.amount, None)
+    /// Adds the edge that the entry settles to the row of its day.
+    fn record_lift_edge(&mut self, reservation: &Reservation, outcome: Outcome) -> Result<()> {
+        let (kind, direction) = classify_edge(reservation, self.own_side);
+        let amount = if outcome == Outcome::Aborted { Amount::ZERO } else { reservation.reserve.amount };
+        let balance_change = direction.to_balance(kind.get_debt_change(amount));
+        self.balance_change += balance_change;
+        let sql = "INSERT INTO lift_days VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT DO UPDATE
+                   SET first_sequence = min(first_sequence, ?3), last_sequence = ?4, balance_change = balance_change + ?5";
+        let (link, date) = (self.id.get_link(), self.entry.booked_at.get_date());
+        let row = params![link.0, date.0, reservation.sequence as i64, self.id.get_sequence() as i64, balance_change.0];
+        execute_statement(self.connection, sql, row)
     }
 
     /// Records by how much the entry's `balance_change` differs from its movements, which only a limit can cause.

@@ -2,7 +2,6 @@
 
 mod booked_log;
 mod item_buffer;
-mod old_feed;
 mod recorder;
 
 use std::cmp::Ordering;
@@ -19,11 +18,11 @@ use sinbrook_protocol::ledger::{DateConfirmations, DocumentKey, Head, Operation,
 use sinbrook_protocol::{Digest, PublicKey, Time, TrustlineId, wire};
 use sinbrook_sqlite::checksums::{lacks_checksums, open_checked_database};
 use sinbrook_sqlite::row_store::{self, TABLE as ROW_TABLE};
-use sinbrook_sqlite::sql::{execute_statement, find_row, query_rows};
+use sinbrook_sqlite::sql::{execute_statement, query_rows};
 
 pub(super) use self::booked_log::BookedLog;
-use self::old_feed::OldFeed;
 use super::database::{EntryId, FORMAT_VERSION, TABLES};
+use super::feed::{copy_feed, extend_feed, read_feed_end};
 use super::snapshot::read_state;
 use super::{LedgerReader, ReportError, Snapshot, Trustline};
 
@@ -136,7 +135,7 @@ impl Projection {
         create_books(&self.data_directory)?;
         let has_checksums = !lacks_checksums(&self.get_path(""))?;
         let connection = if has_checksums { self.connect_writer()? } else { Connection::open(self.get_path(""))? };
-        let old_feed = match read_version(&connection)? {
+        match read_version(&connection)? {
             FORMAT_VERSION if has_checksums => {
                 // This reads every page, so damage from before the start fails no later query.
                 connection.query_row("SELECT count(*) FROM dbstat", [], |_| Ok(()))?;
@@ -150,17 +149,16 @@ impl Projection {
                 create_tables(&connection)?;
                 return Ok(connection);
             }
-            1..FORMAT_VERSION => OldFeed::read(&connection)?,
+            1..FORMAT_VERSION => {}
             _ => return Err(ReportError::Diverged),
-        };
-        drop(connection);
+        }
         // The old books have the only copy of the feed's order until the new ones replace them in one step.
         self.remove_database(STAGING_SUFFIX)?;
         create_private_file(&self.get_path(STAGING_SUFFIX)).map_err(io::Error::other)?;
         let staged = open_checked_database(&self.get_path(STAGING_SUFFIX), OpenFlags::default())?;
         create_tables(&staged)?;
-        old_feed.write_rows(&staged)?;
-        drop(staged);
+        copy_feed(&connection, &staged)?;
+        drop((connection, staged));
         self.generation.fetch_add(1, atomic::Ordering::Relaxed);
         ["-wal", "-shm"].into_iter().try_for_each(|suffix| remove_file(&self.get_path(suffix)))?;
         replace_file(&self.get_path(STAGING_SUFFIX), &self.get_path(""))?;
@@ -259,7 +257,7 @@ fn read_heads(connection: &Connection, trustlines: &[Trustline]) -> Result<Vec<P
 fn delete_rows(connection: &Connection, trustline: &Trustline) -> rusqlite::Result<()> {
     let ((first_id, last_id), link) = (EntryId::get_range(Some(trustline.link)), trustline.link.0);
     for (tables, column) in [
-        (&["items", "number_blocks", "holds", "aborted_edges"][..], "id"),
+        (&["items", "number_blocks", "holds", "date_resets"][..], "id"),
         (&["allocations", "events"], "entry_id"),
         (&["held_items"], "hold_id"),
         (&["invoice_events"], "item_id"),
@@ -269,6 +267,7 @@ fn delete_rows(connection: &Connection, trustline: &Trustline) -> rusqlite::Resu
         }
     }
     connection.execute("DELETE FROM notices WHERE link = ?", [link])?;
+    connection.execute("DELETE FROM lift_days WHERE link = ?", [link])?;
     row_store::delete_rows(connection, trustline.link)
 }
 
@@ -293,14 +292,13 @@ fn apply_trustline(
     feed_head: Head,
     old_final_at: Option<Time>,
 ) -> Result<u64, ReportError> {
-    let sql = "SELECT checksum FROM changes ORDER BY position DESC LIMIT 1";
-    let mut checksum: i64 = find_row(connection, sql, [], |row| row.get(0))?.unwrap_or(0);
+    let mut feed_end = read_feed_end(connection)?;
     let link = trustline.link;
     let mut log = BookedLog::new(connection, (link, trustline.id, trustline.side), read_state(connection, trustline)?);
     let last_reset = find_last_date_reset(ledger, trustline)?;
     if old_final_at.is_some() || last_reset > Some(log.state.head.entry_count) {
         if last_reset.is_some() {
-            trustline.visit_entries(ledger, 1, |stored| {
+            trustline.visit_entries(ledger, 1..=trustline.record.state.head.entry_count, |stored| {
                 log.date_resets.add_entry(stored.sequence, stored.entry.booked_at);
                 Ok(())
             })?;
@@ -308,8 +306,8 @@ fn apply_trustline(
         delete_rows(connection, trustline)?;
         log.counted_entry_count = std::mem::replace(&mut log.state, TrustlineState::new(trustline.id)).head.entry_count;
     }
-    let applied_count = log.state.head.entry_count;
-    trustline.visit_entries(ledger, applied_count + 1, |stored| {
+    let (applied_count, entry_count) = (log.state.head.entry_count, trustline.record.state.head.entry_count);
+    trustline.visit_entries(ledger, applied_count + 1..=entry_count, |stored| {
         let find_document = |key: &DocumentKey| match &stored.entry.operation {
             // The ledger has checked that the document is new.
             Operation::Document(document) if *key == document.get_key(stored.entry.get_author()) => Ok(None),
@@ -321,10 +319,7 @@ fn apply_trustline(
             Ordering::Equal if feed_head.hash != stored.hash => Err(ReportError::Diverged),
             Ordering::Less | Ordering::Equal => Ok(()),
             Ordering::Greater => {
-                let digest = Digest::compute(&[&checksum.to_be_bytes(), &stored.hash.0]);
-                checksum = i64::from_be_bytes(std::array::from_fn(|index| digest.0[index]));
-                let row = [EntryId::new(link, stored.sequence).0, checksum];
-                Ok(execute_statement(connection, "INSERT INTO changes (entry_id, checksum) VALUES (?, ?)", row)?)
+                Ok(extend_feed(connection, &mut feed_end, link, stored, stored.sequence == entry_count)?)
             }
         }
     })?;

@@ -55,7 +55,7 @@ impl<'a> Evidence<'a> {
         for (index, (trustline, signatures)) in trustlines.iter().zip(&self.signatures).enumerate() {
             let (separator, signatures) = (if index == 0 { "" } else { "," }, serde_json::to_string(signatures)?);
             write!(output, "{separator}\n{{\"signatures\":{signatures},\"entries\":[")?;
-            trustline.visit_entries(self.ledger, 1, |stored| {
+            trustline.visit_entries(self.ledger, 1..=trustline.record.state.head.entry_count, |stored| {
                 let separator = if stored.sequence == 1 { "" } else { "," };
                 let bytes = wire::encode(&stored.entry);
                 // `hex::encode` would append one character at a time.

@@ -28,25 +28,28 @@ pub use verify::{Verification, VerifyError, verify_statement};
 use super::cleared::ClearedAmounts;
 use super::database::{Direction, EntryId, ItemKind, MovementKind};
 use super::firms::{Firm, FirmHistory};
+use super::lift_edges::load_edges;
 use super::movement::{Movement, MovementReader};
 use super::notices::{Notice, has_notices, read_notice_links, visit_notice_rows};
-use super::period::Period;
+use super::period::{MICROSECONDS_PER_DAY, Period};
 use super::snapshot::{Snapshot, Trustline};
-use super::{ReportError, add_amounts};
+use super::{LedgerReader, ReportError, add_amounts};
 
 /// The version of the JSON form. Version 1 gave every entry the firms' latest names, and no keys. Version 2 lacks the
 /// `notice` of a movement and two totals. It is still written for logs that a peer of release 0.4.0 can verify.
 const STATEMENT_VERSION: u32 = 3;
 
-/// The changes of the debts by items and events, with the kinds of [`MovementKind::get_debt_change`].
+/// The changes of the debts by items, events and lifts, with the kinds of [`MovementKind::get_debt_change`]. `?5` is the
+/// link, and `?6` the length of a day.
 const BALANCE_CHANGES: &str = "
     SELECT id, booked_at, direction, iif(kind = 0, amount, -amount) AS change FROM items WHERE +kind < 4 AND NOT was_provisional
-    UNION ALL SELECT entry_id, booked_at, direction, iif(kind = 7, -amount, amount) FROM events WHERE +kind IN (4, 7, 8, 9)";
+    UNION ALL SELECT entry_id, booked_at, direction, amount FROM events WHERE +kind IN (4, 9)
+    UNION ALL SELECT link << 40, date * ?6, 0, balance_change FROM lift_days WHERE link = ?5";
 
 /// The changes of their provisional amounts.
 const PROVISIONAL_CHANGES: &str = "
     SELECT id, booked_at, direction, -amount AS change FROM items WHERE was_provisional
-    UNION ALL SELECT entry_id, booked_at, direction, iif(kind = 7, amount, -amount) FROM events WHERE kind IN (7, 8)";
+    UNION ALL SELECT link << 40, date * ?6, 0, -balance_change FROM lift_days WHERE link = ?5";
 
 /// What a statement lists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -200,7 +203,21 @@ impl std::fmt::Display for Agreement {
 
 impl<'a> Statement<'a> {
     /// Prepares the statement of `scope`. `own_profile` names the firm if no trustline does.
-    pub fn prepare(
+    pub fn read(
+        snapshot: &'a Snapshot,
+        ledger: &dyn LedgerReader,
+        own_profile: &Profile,
+        scope: StatementScope,
+    ) -> Result<Self, ReportError> {
+        let statement = Self::prepare(snapshot, own_profile, scope, |link| snapshot.read_firm_history(ledger, link))?;
+        if scope.kind == StatementKind::Counterparty {
+            load_edges(snapshot, ledger, scope.link, scope.period.get_dates())?;
+        }
+        Ok(statement)
+    }
+
+    /// Does the same without a ledger. The caller loads the edges of lifts.
+    fn prepare(
         snapshot: &'a Snapshot,
         own_profile: &Profile,
         StatementScope { kind, link, period, provisional_from }: StatementScope,
@@ -287,14 +304,21 @@ impl<'a> Statement<'a> {
         Ok(named_totals)
     }
 
-    /// Returns the sum of the trustline's `changes` up to `last_time`, from the side of the header's `party`.
+    /// Returns the sum of the trustline's `changes` up to `last_time`, which ends a day, from the side of the header's `party`.
     fn sum_changes(&self, changes: &str, last_time: i64) -> rusqlite::Result<Amount> {
         let sql = format!(
             "SELECT ifnull(sum(iif(direction = ?4, change, -change)), 0) FROM ({changes})
              WHERE id BETWEEN ?1 AND ?2 AND +booked_at <= ?3"
         );
         let (first_id, last_id) = EntryId::get_range(self.link);
-        let parameters = params![first_id, last_id, last_time, self.party_direction];
+        let parameters = params![
+            first_id,
+            last_id,
+            last_time,
+            self.party_direction,
+            self.link.map(|link| link.0),
+            MICROSECONDS_PER_DAY
+        ];
         query_row(&self.snapshot.connection, &sql, parameters, |row| row.get(0).map(Amount))
     }
 }

@@ -15,6 +15,7 @@ use sinbrook_protocol::{LinkId, PublicKey, Time, TrustlineId, wire};
 use super::evidence::SignedLog;
 use super::json_array::stream_array;
 use super::{Header, STATEMENT_VERSION, Statement, StatementKind, StatementScope};
+use crate::lift_edges::{EdgeLoader, reset_edges};
 use crate::projection::{BookedLog, create_tables};
 use crate::{FirmHistory, ReportError, Snapshot, Trustline};
 
@@ -171,6 +172,7 @@ fn replay_logs(
     // Only lists use these indexes.
     let sql = "BEGIN; DROP INDEX documents_by_status; DROP INDEX adjustments_by_time";
     create_tables(&connection).and_then(|()| connection.execute_batch(sql)).map_err(ReportError::from)?;
+    reset_edges(&connection).map_err(ReportError::from)?;
     let own_key = header.party.get_first_key();
     let (mut records, mut histories, mut final_times, mut peer_keys) =
         (Vec::new(), Vec::new(), Vec::new(), BTreeSet::new());
@@ -208,10 +210,12 @@ fn replay_log(
     for (entry, sequence) in log.entries.iter().map_while(|text| decode_entry(text).ok()).zip(1..) {
         booked.date_resets.add_entry(sequence, entry.booked_at);
     }
+    let mut edges = EdgeLoader::new(connection, link, own_side);
     for (text, sequence) in log.entries.iter().zip(1..) {
         let mut replay_entry = || -> Result<(), Box<dyn std::error::Error>> {
             let entry = decode_entry(text)?;
             let is_held = booked.book_entry(&entry, &|key| Ok(documents.get(key).cloned()))?.is_held;
+            edges.add_entry(sequence, &entry)?;
             let stored =
                 StoredEntry { sequence, hash: booked.state.head.hash, entry, is_held, sequencer_signature: None };
             documents.extend(stored.get_index_items());

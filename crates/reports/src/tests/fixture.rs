@@ -173,9 +173,7 @@ impl Network {
         let ((ledger, snapshot), firm) = (self.read_books(firm), &self.firms[firm]);
         let provisional_from = Some(get_first_provisional_date(self.now));
         let scope = StatementScope { kind: scope.0, link: scope.1, period, provisional_from };
-        let statement =
-            Statement::prepare(&snapshot, &firm.profile, scope, |link| snapshot.read_firm_history(&ledger, link))
-                .unwrap();
+        let statement = Statement::read(&snapshot, &ledger, &firm.profile, scope).unwrap();
         let evidence = Evidence::collect(&statement, &ledger, &firm.identity).unwrap();
         let mut output = Vec::new();
         statement.write(format, Some(&evidence), &mut output).unwrap();

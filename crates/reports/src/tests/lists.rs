@@ -18,7 +18,7 @@ use crate::feed::list_changes;
 use crate::history::list_history;
 use crate::lists::{list_credits, list_holds, list_invoices};
 use crate::period::Period;
-use crate::{LinkStatus, ReportError};
+use crate::{Cursor, LinkStatus, ReportError};
 
 fn create_network() -> Network {
     let mut network = Network::new(&["Mill", "Bäckerei", "Farm"]);
@@ -215,6 +215,32 @@ fn the_feed_continues_after_its_cursor_or_refuses_it() {
     // This rebuild puts the payment before the entries of the second trustline, where the cursor would skip it.
     network.firms[0].projection.discard_if_damaged(network.read_books(0).1, &ReportError::Diverged);
     assert!(matches!(read_feed(&network, &first_page), Err(ReportError::CursorExpired)));
+}
+
+#[test]
+fn feed_cursors_within_runs_of_entries_continue_exactly_and_are_checked() {
+    let mut network = create_network();
+    for (peer, invoice_count) in [(1, 200), (2, 1), (1, 3), (2, 130)] {
+        for _ in 0..invoice_count {
+            network.issue_document(0, peer, &format!("R{}", network.now.0), build_invoice(1, 10));
+        }
+        network.read_books(0);
+    }
+    let (whole_feed, (ledger, snapshot)) = (read_feed(&network, &Value::Null).unwrap(), network.read_books(0));
+    assert_eq!(whole_feed["items"].as_array().unwrap().len(), 345);
+    let mut cursor = None;
+    for expected in whole_feed["items"].as_array().unwrap().chunks(16) {
+        let page = list_changes(&snapshot, &ledger, cursor, 16).unwrap();
+        assert_eq!((&json!(page)["items"], page.has_more), (&json!(expected), expected.len() == 16));
+        let next @ Cursor(position, checksum) = page.next_cursor.parse().unwrap();
+        for other in
+            [Cursor(position, checksum ^ 1), Cursor(position + 1, checksum), Cursor(-position, checksum), Cursor::MAX]
+        {
+            assert!(matches!(list_changes(&snapshot, &ledger, Some(other), 16), Err(ReportError::CursorExpired)));
+        }
+        cursor = Some(next);
+    }
+    assert_eq!(whole_feed["next_cursor"], cursor.unwrap().to_string());
 }
 
 #[test]

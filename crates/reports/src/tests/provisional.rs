@@ -111,6 +111,27 @@ fn provisional_amount_covers_invoices_and_is_in_no_final_report_until_an_entry_f
 }
 
 #[test]
+fn edges_that_span_days_are_listed_on_the_day_of_their_commit_without_a_row_each() {
+    let mut network = create_network();
+    (1..=3)
+        .for_each(|lift_index| network.append_entry(0, 1, build_reserve(lift_index, 10 * lift_index as i64)).unwrap());
+    network.append_entry(0, 1, build_settle(2, true)).unwrap();
+    network.advance_days(1);
+    network.append_lift(0, 1, 4, 5);
+    network.append_entry(0, 1, build_settle(3, false)).unwrap();
+    network.append_entry(0, 1, build_settle(1, true)).unwrap();
+    let (statement, lines) = describe_statement(&network, build_period(2, 2));
+    assert_eq!(lines, ["provisional_set_off 5.00 75.00", "provisional_set_off 10.00 65.00"]);
+    assert_eq!(join_fields(&statement["totals"], &["opening", "closing", "provisional"]), "80.00 65.00 35.00");
+    let Operation::Reserve(reserve) = build_reserve(1, 10) else { unreachable!() };
+    assert_eq!(statement["movements"][1]["reference"], reserve.lift_id.to_string());
+
+    let sql = "SELECT (SELECT count(*) FROM events), (SELECT count(*) FROM lift_days), (SELECT count(*) FROM changes)";
+    let row_counts = network.read_books(0).1.connection.query_row(sql, [], |row| row.try_into());
+    assert_eq!(row_counts.ok(), Some((0, 2, 1)));
+}
+
+#[test]
 fn lift_without_corrections_is_final_at_once_under_its_id() {
     let mut network = create_network();
     submit_document(&mut network, 1, DocumentBody::Amend(vec![Setting::Corrections(false)])).unwrap();
