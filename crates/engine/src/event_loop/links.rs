@@ -146,6 +146,13 @@ impl Links {
         if self.is_isolated { 0 } else { self.readable.len() }
     }
 
+    /// Moves the readable links for which `is_urgent` holds to the front, and returns their number.
+    pub fn prioritize_readable(&mut self, is_urgent: impl Fn(LinkId) -> bool) -> usize {
+        let (urgent, others): (Vec<_>, Vec<_>) = self.readable.drain(..).partition(|link| is_urgent(*link));
+        self.readable.extend(urgent.iter().chain(&others));
+        urgent.len().min(self.get_readable_count())
+    }
+
     /// Reads the first `link_count` readable links once, and passes the size of each input to `handle_bytes`. Appends
     /// their packets in order to `packets`, and returns the links that failed after them.
     pub fn read_packets(

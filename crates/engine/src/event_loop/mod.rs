@@ -53,7 +53,7 @@ const MAX_EVENTS_PER_TURN: usize = 32_768;
 /// Bounds the memory of the frames that are decoded but not handled yet.
 const MAX_LINKS_PER_READ: usize = 256;
 /// The same in restored mode, in which each link may deliver a whole window of entries.
-const MAX_CATCH_UP_LINKS_PER_READ: usize = 8;
+const MAX_CATCH_UP_LINKS_PER_READ: usize = 2;
 /// While more documents than this wait for a reply, a turn reads only this many links. The storage thread then commits
 /// their entries while the next turn reads. Other turns read all links, so that clearing merges its messages.
 const PIPELINE_LINK_COUNT: usize = 128;
@@ -245,6 +245,10 @@ impl Engine {
         }
         while let Ok(command) = self.commands.try_recv() {
             command(self);
+        }
+        if self.node.is_catching_up() {
+            let synced_count = self.links.prioritize_readable(|link| self.node.get_trustline(link).is_synced);
+            self.read_links(synced_count.min(MAX_LINKS_PER_READ));
         }
         let is_pipelined = self.requests.get_document_count() > PIPELINE_LINK_COUNT && !was_paused;
         workers::set_pipelined(is_pipelined);

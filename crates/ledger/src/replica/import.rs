@@ -32,7 +32,7 @@ impl Replica {
         for (entry, signature) in entries {
             match self.side {
                 Side::Sequencer => self.adopt_entry(entry, clocks, effects)?,
-                Side::Follower => self.import_followed_entry(entry, signature, clocks, effects)?,
+                Side::Follower => self.write_confirmed_entry(entry, signature, clocks, effects)?,
             }
         }
         self.record.peer_head = peer_head.or(self.record.peer_head);
@@ -40,7 +40,8 @@ impl Replica {
         Ok(())
     }
 
-    fn import_followed_entry(
+    /// Applies and writes `entry`, which both ends have had. The tail must be empty.
+    pub(super) fn write_confirmed_entry(
         &mut self,
         entry: Entry,
         sequencer_signature: Option<Signature>,
@@ -54,6 +55,7 @@ impl Replica {
         let stored = StoredEntry { sequence, hash, entry, is_held: applied.is_held, sequencer_signature };
         self.record.peer_head =
             sequencer_signature.map(|signature| SignedHead { head, signature }).or(self.record.peer_head);
+        effects.require_sync();
         self.handle_confirmed(&stored, applied, clocks, effects);
         effects.write_entry(link, stored);
         Ok(())

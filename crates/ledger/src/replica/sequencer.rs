@@ -241,7 +241,7 @@ impl Replica {
         }
         if self.tail.is_empty() {
             self.restore_backdating(&entry);
-            self.append_entry(entry, effects)?;
+            return self.write_confirmed_entry(entry, None, clocks, effects);
         }
         self.confirm_next_entry(clocks, effects);
         Ok(())

@@ -8,7 +8,8 @@ use crate::ledger::SignedHead;
 use crate::storage::{RestoredMode, Write};
 use crate::{LinkId, Time};
 
-const MAX_CATCH_UP_WRITES: usize = 8192;
+/// An invoice on another trustline waits for about four turns or transactions of this size.
+const MAX_CATCH_UP_WRITES: usize = 2048;
 
 impl Node {
     /// Returns whether the node is in restored mode.
@@ -16,7 +17,7 @@ impl Node {
         self.restored_mode.outbox_end.is_some()
     }
 
-    /// Returns whether the driver should read no more frames until the next write has started. After a loss every peer
+    /// Returns whether the driver should read only synced links until the next write has started. After a loss every peer
     /// sends a window of entries at once, which then wait in the sockets instead of in memory.
     pub fn has_catch_up_backlog(&self) -> bool {
         self.is_catching_up()

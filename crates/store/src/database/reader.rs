@@ -32,10 +32,16 @@ use super::schema::{
 };
 use super::wal::Wal;
 
-/// The start of a query for [`BlockCache::decode_entry`]. `?1` is the link's first entry key, and `?2` the link.
-const DOCUMENT_BLOCKS: &str = "
-    SELECT key, block, sequence FROM documents LEFT JOIN entry_blocks
-    ON key = (SELECT max(key) FROM entry_blocks WHERE key BETWEEN ?1 AND ?1 + sequence) WHERE link = ?2";
+/// Returns a query for [`BlockCache::decode_entry`]. `?1` is the link's first entry key, and `?2` the link.
+macro_rules! select_documents {
+    ($condition:literal) => {
+        concat!(
+            "SELECT key, block, sequence FROM documents LEFT JOIN entry_blocks
+             ON key = (SELECT max(key) FROM entry_blocks WHERE key BETWEEN ?1 AND ?1 + sequence) WHERE link = ?2 AND ",
+            $condition
+        )
+    };
+}
 
 /// A read-only connection, which works beside a running node, in its process or in another, and never delays it.
 ///
@@ -278,9 +284,9 @@ impl Reader {
 
     /// Returns the entry that is indexed under `key` on `link`, which may be neither confirmed nor durable yet.
     pub fn find_entry(&self, link: LinkId, key: &DocumentKey) -> Result<Option<StoredEntry>, StoreError> {
-        let sql = format!("{DOCUMENT_BLOCKS} AND namespace = ?3 AND number = ?4");
+        let sql = select_documents!("namespace = ?3 AND number = ?4");
         let parameters = params![get_entry_key(link, 0), link.0, get_namespace(key.issuer, key.kind), key.number];
-        Ok(self.query_rows(&sql, parameters, |row| self.block_cache.borrow_mut().decode_entry(row))?.pop())
+        Ok(self.query_rows(sql, parameters, |row| self.block_cache.borrow_mut().decode_entry(row))?.pop())
     }
 
     /// See [`StorageReader::list_spellings`].
@@ -296,10 +302,10 @@ impl Reader {
         kind: DocumentKind,
         entry_count: u64,
     ) -> Result<Vec<StoredEntry>, StoreError> {
-        let sql = format!("{DOCUMENT_BLOCKS} AND namespace IN (?3, ?4) AND sequence <= ?5");
+        let sql = select_documents!("namespace IN (?3, ?4) AND sequence <= ?5");
         let [first, second] = Side::ALL.map(|issuer| get_namespace(issuer, kind));
         let parameters = params![get_entry_key(link, 0), link.0, first, second, entry_count as i64];
-        self.query_rows(&sql, parameters, |row| self.block_cache.borrow_mut().decode_entry(row))
+        self.query_rows(sql, parameters, |row| self.block_cache.borrow_mut().decode_entry(row))
     }
 
     fn query_records<T: DeserializeOwned>(&self, sql: &str, parameters: impl Params) -> Result<Vec<T>, StoreError> {
