@@ -132,6 +132,28 @@ fn edges_that_span_days_are_listed_on_the_day_of_their_commit_without_a_row_each
 }
 
 #[test]
+fn provisional_edges_are_dated_no_later_than_a_reset_of_the_date() {
+    let mut network = create_network();
+    let time = network.now;
+    network.advance_days(3);
+    append_lifts(&mut network);
+    let wrong_time = network.now;
+    for (issuer, now) in [(0, wrong_time.shift(-1)), (1, time)] {
+        network.now = now;
+        network.issue_document(
+            issuer,
+            1 - issuer,
+            "date confirmation 1",
+            DocumentBody::ConfirmDate { wrong_time, time },
+        );
+    }
+    let [first_lines, later_lines] =
+        [(1, 1), (2, 9)].map(|(from, to)| describe_statement(&network, build_period(from, to)).1);
+    assert_eq!(first_lines[2..], ["provisional_set_off 90.00 10.00", "restore 20.00 30.00"]);
+    assert_eq!(later_lines, [""; 0]);
+}
+
+#[test]
 fn lift_without_corrections_is_final_at_once_under_its_id() {
     let mut network = create_network();
     submit_document(&mut network, 1, DocumentBody::Amend(vec![Setting::Corrections(false)])).unwrap();
