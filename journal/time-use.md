@@ -136,3 +136,9 @@ ones at most one. So I suspect that links which come up late at slow machines ma
 3. Below that, only fewer messages help. A message costs about twice as much in the tunnel as in the engine, so the engine's CPU time matters little here.
 4. Connecting takes 1.4 to 2.4 times as long as in 0.4.0. In runs A and B the rest belonged to the machine of a hub with 2,501 trustlines.
 5. The slowest 1% of the invoices spend 223 of their 490 ms at the peer. The target for that percentile is 100 ms.
+
+## With unpaced walks
+
+The simulator reproduces the plateau once its hypervisors steal time in bursts, and walks that no longer wait remove it there. But its model of that theft is
+fitted to these runs, and one machine has neither the theft nor the tunnel. So only the same 100 machines can say whether the plateau is gone, and what bounds
+the run then. The answer decides whether walks or the number of messages get the next work.
