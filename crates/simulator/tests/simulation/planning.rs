@@ -11,6 +11,9 @@ use sinbrook_simulator::generate::{GenerateOptions, Shape, generate_workload};
 use sinbrook_simulator::report::compute_percent;
 use sinbrook_simulator::simulator::{CrashKind, FaultKind, Options, Simulation, build_invoice, load_workload};
 
+use crate::debt_graph::{
+    assert_min_scores, build_network, list_hub_edges, list_ring_edges, post_invoice, post_invoices,
+};
 use crate::dishonest_discovery::rewrite_messages;
 use crate::invariants::{REST_TIMEOUT, compute_optimum, has_resolved_all};
 use crate::support::{DEBT, SECOND, SimulationExt};
@@ -156,4 +159,27 @@ fn stopped_excess_leaves_no_cycle() {
     };
     let residuals: Vec<_> = (1..=6).into_par_iter().map(find_residual).collect();
     assert!(residuals.iter().all(|&residual| residual == Amount::ZERO), "residuals are {residuals:?}");
+}
+
+#[test]
+fn long_loops_clear_soon_behind_routes_that_have_become_slower() {
+    assert_min_scores(99.0, &[(0, 150), (0, 300), (400, 300)], 3, |(leaf_count, delay_ms), seed| {
+        let shortcuts = (2..40).step_by(5).map(|firm| (firm, firm - 2));
+        let edges = Vec::from_iter(list_ring_edges(0..40).into_iter().chain(shortcuts));
+        let leaf_edges = list_hub_edges(40..40 + leaf_count, 2);
+        let mut simulation = build_network(seed, Duration::from_millis(2), &[&edges[..], &leaf_edges].concat());
+        post_invoices(&mut simulation, &leaf_edges);
+        for &(debtor, creditor) in edges.iter().filter(|&(debtor, creditor)| debtor % 14 == 0 || creditor % 14 == 0) {
+            simulation.set_extra_delay([debtor, creditor], Duration::from_millis(delay_ms));
+        }
+        simulation.run_for(10 * SECOND);
+        simulation.switch_clearing(false);
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        edges.iter().for_each(|&edge| post_invoice(&mut simulation, edge, Amount(random.random_range(1_000..20_000))));
+        let (debt_before, optimum) = (simulation.get_total_debt(), compute_optimum(&mut simulation));
+        simulation.switch_clearing(true);
+        // New connections over the same routes need up to 80 s.
+        simulation.run_for(100 * SECOND);
+        compute_percent(debt_before - simulation.get_total_debt(), optimum)
+    });
 }
