@@ -51,6 +51,11 @@ pub const BACKLOG_DURATION: Duration = Duration::from_secs(120);
 pub const MIN_STOP_AGE: u16 = 64;
 /// Excess is negligible at a node whose plan and recent lifts are this many times as large for each level.
 pub const STOP_RATIO: i128 = 4;
+/// A deficit stops at this age, from which excess sets targets, or at the second if it is a small amount.
+pub const MAX_PULL_AGE: u16 = 32;
+pub const MAX_SMALL_PULL_AGE: u16 = 4;
+/// The most by which a neighbour can fall in one batch.
+pub const MAX_PEER_FALL: i64 = 20 * EDGE_GAIN;
 /// Excess that was pushed this often stays where it is. The limit falls in proportion to the step.
 pub const MAX_AGE: u16 = 32_768;
 /// In a small network, excess of this age is pushed with this pause.

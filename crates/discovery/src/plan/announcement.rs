@@ -1,7 +1,7 @@
 //! When the two ends of a link tell each other their levels.
 //!
 //! A stale level costs at most a push that comes back, or a pause in a rise. So an end is told of a rise only when that uses
-//! up much of its *slack*, which is its distance from pushing.
+//! up much of its *slack*, which is its distance from pushing, and of a fall when that uses up all of it.
 
 use super::edge::Edge;
 use crate::config::{EDGE_GAIN, MAX_TRUSTED_GAP, SLACK_DIVISOR, TARGET_AGE};
@@ -12,6 +12,8 @@ pub struct Announcements {
     /// The peer's level, and its last rise unless this end has made a request since.
     pub peer_level: i64,
     peer_rise: i64,
+    /// The level in its last message, which is lower after a fall that would have forced a push.
+    pub announced_level: i64,
     /// The most that counts of a distant level when the node returns excess to the peer.
     pub trusted_level: Option<i64>,
     /// The peer's slack when its last message arrived.
@@ -33,6 +35,7 @@ impl Announcements {
     /// its rises would trap all excess, so it counts as rising anyway.
     fn handle_peer_level(&mut self, level: i64, has_pushed: bool, step: i64) {
         let is_returned = has_pushed && std::mem::take(&mut self.has_pushed_last);
+        self.announced_level = level;
         if level > self.peer_level {
             (self.peer_rise, self.peer_level, self.return_count) = (level - self.peer_level, level, 0);
         } else if is_returned && self.return_count < TARGET_AGE {
@@ -97,7 +100,9 @@ impl Edge {
             true => step.max(peer_slack - peer_slack / SLACK_DIVISOR),
             false => step + self.get_peer_slack(sent_level, step).max(0) / SLACK_DIVISOR,
         };
-        (level - sent_level >= min_rise && self.outflow > self.get_bounds().min) || self.levels.has_unsent_request
+        let has_fallen = sent_level - level >= step && self.get_peer_slack(level, step) <= 0;
+        ((level - sent_level >= min_rise || has_fallen) && self.outflow > self.get_bounds().min)
+            || self.levels.has_unsent_request
     }
 
     /// Returns how far the peer could rise before it would push to a node at `level`.

@@ -66,7 +66,7 @@ impl Planner {
                 (self.joining_end, self.is_behind) = (Some(now + LINK_UP_DELAY), true);
             }
         }
-        self.update_edge(link, |edge| edge.levels.peer_level = level);
+        self.update_edge(link, |edge| (edge.levels.peer_level, edge.levels.announced_level) = (level, level));
     }
 
     /// Ends the wait for further links if that is due. A node that is behind rises to the median level that its neighbours
@@ -89,13 +89,13 @@ impl Planner {
     }
 
     /// Ends the epoch of `link`.
-    pub fn remove_link(&mut self, link: LinkId) {
+    pub fn remove_link(&mut self, link: LinkId, has_hold: bool) {
         // The node's pruning can depend on `peer_pruned`, whose withdrawal it would no longer see.
         if self.get_edge(link).is_some_and(|edge| edge.peer_pruned > Amount::ZERO) {
             self.withdraw_pruning();
         }
         // In steady trade, firms leave all the time, and each would otherwise raise the whole network.
-        if self.max_stopped_excess > Amount::ZERO {
+        if has_hold {
             let excess = i128::from(self.get_outflow(link).0.max(0));
             (self.excess, self.deferred_excess) = (self.excess - excess, self.deferred_excess + excess);
         }

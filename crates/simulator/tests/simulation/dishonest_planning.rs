@@ -20,6 +20,8 @@ enum Attack {
     KeepPushes,
     /// Returns each push at once, at the level that the function derives from the peer's.
     ReturnPushes(fn(i64) -> i64),
+    /// Pulls all that it can with each message, from far below the peer.
+    PullAll,
     /// Plans honestly, but reports a dead end on each link.
     PoseAsDeadEnd,
     /// Plans honestly, and answers each probe with a report and a release.
@@ -96,6 +98,9 @@ fn build_interceptor(attack: Attack, evasion: Evasion) -> Interceptor {
                 }
                 (Attack::ReturnPushes(forge_level), Direction::Outgoing, DiscoveryMessage::Plan(plan)) => {
                     plan.level = forge_level(*peer_level);
+                }
+                (Attack::PullAll, Direction::Outgoing, DiscoveryMessage::Plan(plan)) => {
+                    (plan.pull, plan.level, plan.age) = (Amount::MAX, (plan.level - 100).max(0), 0);
                 }
                 (Attack::PoseAsDeadEnd, Direction::Outgoing, DiscoveryMessage::Report(_)) => {
                     *message = DiscoveryMessage::Backtrack(RouteId(0));
@@ -199,6 +204,11 @@ fn firms_that_return_pushes_and_adapt_do_not_stop_the_others() {
 #[should_panic(expected = "bug 515")]
 fn firms_that_return_pushes_and_forge_floods_do_not_stop_the_others() {
     assert_no_seed_misses(Attack::ReturnPushes(|level| level + 25), &[11_001, 11_002, 11_009], 515);
+}
+
+#[test]
+fn firms_that_pull_with_every_message_do_not_stop_the_others() {
+    assert_attack_fails(Attack::PullAll, &[Evasion::None, Evasion::NoBatches], 2);
 }
 
 #[test]

@@ -16,7 +16,7 @@ use crate::debt_graph::{
 };
 use crate::dishonest_discovery::rewrite_messages;
 use crate::invariants::{REST_TIMEOUT, compute_optimum, has_resolved_all};
-use crate::support::{DEBT, SECOND, SimulationExt};
+use crate::support::{DEBT, MINUTE, SECOND, SimulationExt};
 use crate::workloads::build_options;
 
 fn count_planner_messages(simulation: &Simulation) -> u64 {
@@ -182,4 +182,30 @@ fn long_loops_clear_soon_behind_routes_that_have_become_slower() {
         simulation.run_for(100 * SECOND);
         compute_percent(debt_before - simulation.get_total_debt(), optimum)
     });
+}
+
+#[test]
+fn batches_of_steady_trade_do_not_raise_all_partners_of_a_hub() {
+    let options = GenerateOptions {
+        trustlines_per_firm: 2.5,
+        is_backlog_cleared: true,
+        live_rate: Some(0.2),
+        live_seconds: 3600,
+        ..build_options(Shape::HubContention, 500)
+    };
+    let workload = generate_workload(&options).unwrap();
+    let mut simulation = load_workload(&workload, Options::default()).unwrap();
+    simulation.switch_clearing(true);
+    for invoice in workload.get_live_invoices() {
+        let [creditor, debtor] = [workload.get_creditor(invoice), workload.get_debtor(invoice)].map(|firm| firm as u32);
+        let time = simulation.get_time() + Duration::from_millis(invoice.time_ms.unwrap());
+        simulation.submit(time, creditor, debtor, build_invoice(&invoice.id, invoice.amount));
+    }
+    simulation.run_for(20 * MINUTE);
+    let count_before = count_planner_messages(&simulation);
+    simulation.run_for(40 * MINUTE);
+    let message_count = (count_planner_messages(&simulation) - count_before) / workload.trustlines.len() as u64;
+    assert!(message_count < 25, "{message_count} messages per trustline in ten batches");
+    simulation.assert_promises(&[]);
+    assert_eq!(compute_optimum(&mut simulation), Amount::ZERO);
 }
