@@ -25,6 +25,10 @@ The options were compared by reasoning and by the tests of `payment_runs.rs`. On
 - A supplier ends an announcement with a payment of one cent, and its invoices are open again. The planner deducts the difference.
 - `ItemLimits::pending` still counts a released announcement of several invoices for five posted days, so a cancelled run would have blocked its
   bills. The planner reads the pending credits themselves, and skips one that quotes an announcement, which counts already.
+- An imported invoice that no attestation covers may have been paid long ago. Leaving out all of those would also stop each fresh invoice of a supplier
+  with the source `bank`, so only one that arrived overdue waits.
+- A supplier's unapplied credit is deducted even if it is the money of an open announcement, so one that books on account is paid too little until
+  it applies that. Deducting only the credit beyond the announcements would let a repeat pay what the first run had deducted.
 - A bank shows the account's holder, which need not be the firm's name, so each such credit became a question. A run's reference now identifies the payer.
 
 ## Wrong guess

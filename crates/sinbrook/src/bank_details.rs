@@ -8,7 +8,7 @@ use sinbrook_protocol::ledger::BankDetails;
 use sinbrook_service::bank_details::{BankApprovalRequest, OwnBankDetails, SupplierAccount};
 
 use crate::action::{ActionArguments, ask_confirmation, find_trustline};
-use crate::listing::ListArguments;
+use crate::listing::print_table;
 
 const APPROVAL_QUESTION: &str = "Whoever controls a supplier's computer can state any account. Have you confirmed \
     this with the supplier, in person or by a telephone number that you know?";
@@ -28,7 +28,7 @@ pub enum Command {
         #[arg(long, value_parser = ["changed", "new", "missing", "approved"])]
         state: Option<String>,
         #[command(flatten)]
-        list: ListArguments,
+        action: ActionArguments,
     },
     /// Approve the bank account that a supplier has stated, or enter one for it
     ApproveAccount {
@@ -83,7 +83,8 @@ impl DetailArguments {
     }
 }
 
-fn format_details(details: &BankDetails) -> String {
+/// Returns `details` on one line.
+pub fn format_details(details: &BankDetails) -> String {
     let BankDetails { holder, iban, bic, account_number, bank_code, town, country } = details;
     let fields = [iban, account_number, bank_code, bic, town, country].into_iter().flatten().chain([holder]);
     Vec::from_iter(fields.map(String::as_str)).join(", ")
@@ -101,9 +102,21 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             let text = own.bank_details.as_ref().map_or("No account is set; give --iban.".into(), format_details);
             action.print_result(&json!(own), &text)
         }
-        Command::SupplierAccounts { state, list } => {
+        Command::SupplierAccounts { state, action } => {
+            let filter = state.as_deref().map(|state| ("state", state));
+            let accounts: Vec<SupplierAccount> =
+                action.connection.connect()?.list_all("/v1/supplier-accounts", filter.as_slice())?;
+            if action.json {
+                return action.print_result(&json!({"items": accounts}), "");
+            }
+            let build_row = |account: &SupplierAccount| {
+                let mut row = json!(account);
+                [row["stated"], row["approved"]] =
+                    [&account.stated, &account.approved].map(|details| json!(details.as_ref().map(format_details)));
+                row
+            };
             let columns = ["peer_name", "account_code", "state", "stated", "approved", "approved_by"];
-            list.print_list("/v1/supplier-accounts", &json!({"state": state}), &columns)
+            Ok(print_table(&Vec::from_iter(accounts.iter().map(build_row)), &columns)?)
         }
         Command::ApproveAccount { peer, yes, details, action, .. } => approve_accounts(peer, details, yes, &action),
     }

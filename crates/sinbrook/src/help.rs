@@ -12,7 +12,7 @@ const GROUPS: [(&str, &str); 13] = [
     ("Payments", "announce-payment confirm-payment bank-statement posted-through transfers resolve-transfer"),
     (
         "Payment runs",
-        "payment-run payment-runs payment-file cancel-payment bank-details supplier-accounts approve-account",
+        "payment-run payment-runs run-payments payment-file cancel-payment bank-details supplier-accounts approve-account",
     ),
     ("Outbox", "outbox withdraw refusals dismiss"),
     ("Clearing", "clearing set-off finalize default-set-off consent cleared signed-total add-totals splits"),

@@ -22,7 +22,7 @@ pub struct ListArguments {
     /// Print the API's JSON
     #[arg(long)]
     #[serde(skip)]
-    pub json: bool,
+    json: bool,
     #[command(flatten)]
     #[serde(skip)]
     pub connection: ConnectionArguments,
@@ -103,7 +103,6 @@ pub fn format_cell(value: &Value) -> String {
         Value::Null => String::new(),
         Value::String(text) => text.clone(),
         Value::Array(items) => items.iter().map(format_cell).collect::<Vec<_>>().join(", "),
-        Value::Object(fields) => format_cell(&fields.values().filter(|value| !value.is_null()).cloned().collect()),
         other => other.to_string(),
     }
 }

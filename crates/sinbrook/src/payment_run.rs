@@ -6,15 +6,17 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
 use jiff::civil::Date;
-use serde_json::{Value, json};
-use sinbrook_client::Client;
+use serde_json::json;
+use sinbrook_client::{Client, ClientError};
 use sinbrook_protocol::Amount;
 use sinbrook_reconciliation::payments::OmissionCause;
 use sinbrook_service::payment_runs::{
-    RunCancellation, RunPreview, RunRequest, RunResult, RunState, RunSummary, SelectedSupplier, SupplierBills,
+    PaymentRun, RunCancellation, RunPayment, RunPreview, RunRequest, RunResult, RunState, RunSummary, SelectedSupplier,
+    SupplierBills,
 };
 
 use crate::action::{ActionArguments, ask_confirmation, find_trustline};
+use crate::bank_details::format_details;
 use crate::listing::{ListArguments, print_table};
 use crate::output_file::OutputFile;
 
@@ -22,13 +24,15 @@ use crate::output_file::OutputFile;
 pub enum Command {
     /// Announce the bills that are due, net of set-offs, and write the file for the bank
     PaymentRun(RunArguments),
-    /// List the payment runs, newest first, or the payments of one
-    PaymentRuns {
-        /// The id of a run
+    /// List the payment runs, newest first
+    PaymentRuns(ListArguments),
+    /// List the payments of one run, with their references and states
+    RunPayments {
+        /// The id of the run
         #[arg(value_parser = parse_run_id)]
-        run: Option<String>,
+        run: String,
         #[command(flatten)]
-        list: ListArguments,
+        action: ActionArguments,
     },
     /// Write the file of an earlier payment run again
     PaymentFile {
@@ -91,17 +95,22 @@ fn parse_run_id(text: &str) -> Result<String, &'static str> {
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::PaymentRun(arguments) => make_run(&arguments),
-        Command::PaymentRuns { run: None, list } => {
+        Command::PaymentRuns(list) => {
             let columns = ["id", "state", "created_at", "due_by", "execution_date", "payment_count", "total"];
             list.print_list("/v1/payment-runs", &(), &columns)
         }
-        Command::PaymentRuns { run: Some(id), list } => {
-            let run: Value = list.connection.connect()?.get(&format!("/v1/payment-runs/{id}"), &[])?;
-            if list.json {
-                return Ok(writeln!(io::stdout(), "{run:#}")?);
+        Command::RunPayments { run, action } => {
+            let run: PaymentRun = action.connection.connect()?.get(&format!("/v1/payment-runs/{run}"), &[])?;
+            let build_row = |payment: &RunPayment| {
+                let mut row = json!(payment);
+                row["account"] = format_details(&payment.transfer.bank_details).into();
+                row
+            };
+            if !action.json {
+                let rows = Vec::from_iter(run.payments.iter().map(build_row));
+                print_table(&rows, &["reference", "peer_name", "amount", "state", "account"])?;
             }
-            let payments = run["payments"].as_array().map_or(&[][..], Vec::as_slice);
-            Ok(print_table(payments, &["reference", "peer_name", "amount", "state", "bank_details"])?)
+            action.print_result(&json!(run), &format!("Total: {} {}", run.summary.total, run.summary.currency))
         }
         Command::PaymentFile { run, output, action } => {
             let output = output.unwrap_or(format!("{run}.xml").into());
@@ -155,8 +164,10 @@ fn make_run(arguments: &RunArguments) -> anyhow::Result<()> {
         suppliers: Some(suppliers.collect()),
         request_id: None,
     };
-    let result: RunResult =
-        client.post("/v1/payment-runs", &request).context("the run has no result; repeating it is safe")?;
+    let result: RunResult = match client.post("/v1/payment-runs", &request) {
+        result @ Err(ClientError::Api { .. }) => result?,
+        result => result.context("the run has no result; repeating it is safe")?,
+    };
     print_bills(&result.suppliers, action)?;
     print_earlier_runs(&client, &result)?;
     let Some(RunSummary { id, payment_count, total, currency, .. }) = &result.run else {

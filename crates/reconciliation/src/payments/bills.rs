@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use sinbrook_formats::calendar::{to_civil_date, to_protocol_date};
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{
-    Authenticator, Cause, Document, DocumentBody, DocumentKind, Entry, EntryRules, HoldReason, Item,
-    MAX_NAMED_INVOICES, Operation, Origin, ReleaseTarget, Side, TrustlineState,
+    Authenticator, Cause, Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, Entry, EntryRules,
+    HoldReason, Item, MAX_NAMED_INVOICES, Operation, Origin, ReleaseTarget, Side, TrustlineState,
 };
 use utoipa::ToSchema;
 
@@ -33,6 +33,10 @@ pub enum OmissionCause {
     Excluded,
     #[error("the supplier's own list shows less")]
     Reduced,
+    #[error(
+        "it was imported when overdue, and may be paid; the supplier must attest it, or your payables must list it"
+    )]
+    Unconfirmed,
     #[error("your payables or your earlier payments leave less")]
     NotPayable,
     #[error("a payment or a credit note is reported, and not booked yet")]
@@ -163,9 +167,11 @@ impl Account<'_> {
         let run_holds = Vec::from_iter(selection.references.iter().filter_map(find_sequence));
         let mut drafts = Vec::new();
         for (number, sequence) in self.log.list_numbers(creditor, DocumentKind::Invoice, "", usize::MAX) {
-            if let Some(item) = due_items.get(&sequence) {
-                let total = self.find_peer_amount(DocumentKind::Invoice, &number);
-                drafts.push(build_draft(number, total, item, final_items.remove(&sequence), &run_holds));
+            if let Some(item) = due_items.get(&sequence)
+                && let Some(record) =
+                    self.log.find_document(&DocumentKey { issuer: creditor, kind: DocumentKind::Invoice, number })
+            {
+                drafts.push(build_draft(record, item, final_items.remove(&sequence), &run_holds));
             }
         }
         drafts.sort_by_key(|draft| (draft.bill.due_date, draft.sequence));
@@ -210,26 +216,29 @@ impl Account<'_> {
     }
 }
 
-/// Returns the bill of `item`, of which `final_item` is left once provisional amounts are final. `run_holds` has the
+/// Returns the bill of the invoice `record` and its `item`, of which `final_item` is left once provisional amounts are final. `run_holds` has the
 /// sequence numbers of the run's announcements.
-fn build_draft(number: String, total: Amount, item: &Item, final_item: Option<Item>, run_holds: &[u64]) -> DraftBill {
+fn build_draft(record: DocumentRecord, item: &Item, final_item: Option<Item>, run_holds: &[u64]) -> DraftBill {
     let mut open = final_item.unwrap_or_else(|| {
         let mut closed = item.clone();
         (closed.remainder, closed.shares) = Default::default();
         closed
     });
+    let total = record.document.get_amount().unwrap_or_default();
     let mut bill = Bill {
-        number,
+        number: record.document.number,
         due_date: to_civil_date(item.id.get_due_date()),
         total,
         set_off: total - item.ceiling + item.remainder - open.remainder,
         amount: open.remainder,
         left_out: Vec::new(),
     };
-    // The first three only time set-offs. `pending` also counts announcements that have been released.
+    // The delay and the window only time set-offs. `pending` also counts announcements that have been released.
     open.is_immature = false;
     if let Some(limits) = &mut open.limits {
-        (limits.is_unconfirmed, limits.is_outside_window, limits.pending) = Default::default();
+        (limits.is_outside_window, limits.pending) = Default::default();
+        let was_overdue = item.id.get_due_date() < record.booked_at.get_date();
+        limits.is_unconfirmed &= limits.is_imported && was_overdue && limits.payable.is_none();
     }
     let announced_amount = open.sum_shares(|hold| run_holds.contains(&hold.sequence)).min(bill.amount);
     bill.amount -= announced_amount;
@@ -243,6 +252,7 @@ fn build_draft(number: String, total: Amount, item: &Item, final_item: Option<It
             Cause::Held if !open.is_unapproved => OmissionCause::Disputed,
             Cause::Held | Cause::Increase => OmissionCause::AwaitingApproval,
             Cause::Excluded => OmissionCause::Excluded,
+            Cause::Unconfirmed => OmissionCause::Unconfirmed,
             Cause::Capped => OmissionCause::Reduced,
             _ => OmissionCause::NotPayable,
         };

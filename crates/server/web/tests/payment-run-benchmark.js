@@ -41,7 +41,8 @@ if (isNew) {
     invoices: ["time_ms,invoice_id,creditor,debtor,amount"],
   };
   for (const [name, lines] of Object.entries(files)) writeFileSync(join(directory, `${name}.csv`), lines.join("\n"));
-  runCommand("testnet", "up", directory, "--directory", join(directory, "network"));
+  // Browsers and `fetch` refuse some ports up to 10080.
+  runCommand("testnet", "up", directory, "--directory", join(directory, "network"), "--base-port", "16000");
 }
 const rows = readFileSync(join(directory, "network", "nodes.csv"), "utf8")
   .trim()

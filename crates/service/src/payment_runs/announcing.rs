@@ -32,7 +32,8 @@ impl Service {
         run: &mut RunRecord,
         selection: &RunSelection,
     ) -> Result<(), ServiceError> {
-        let (first_index, mut ids, mut idle_round_count) = (run.targets.len(), None::<BTreeSet<_>>, 0);
+        let mut ids = selection.max_amounts.as_ref().map(|amounts| BTreeSet::from_iter(amounts.keys().copied()));
+        let (first_index, mut idle_round_count) = (run.targets.len(), 0);
         while idle_round_count < MAX_IDLE_ROUNDS {
             let references = group_references(run.list_references().split_off(first_index));
             let plans = self.plan_suppliers(RunSelection { references, ..selection.clone() }, ids.clone()).await?;

@@ -150,7 +150,7 @@ fn both_banks_statements_recognize_the_transfers_of_a_file() {
     for options in [&[][..], &["--posted-through", today]] {
         mill.run_json(&[&["bank-statement", &credit_path], options].concat());
         wait_for_agreement(bakery, mill, *id);
-        assert_eq!(bakery.run_json(&["payment-runs", &run_id])["payments"][0]["state"], "received");
+        assert_eq!(bakery.run_json(&["run-payments", &run_id])["payments"][0]["state"], "received");
         assert!(bakery.run_failing(&["cancel-payment", &run_id, "--yes"]).contains("has received"));
         assert_eq!(bakery.run_json(&["payment-run", "--due-by", &format_day(1), "--dry-run"])["total"], "7.00");
     }

@@ -40,6 +40,12 @@ fn run_bill_step(mill: &mut Mill, step: &str, queued: &mut Vec<Document>) {
         "confirm" => (SUPPLIER, DocumentBody::Transfer { amount, invoices, announcement: reference, value_date: None }),
         "book" => (SUPPLIER, DocumentBody::BankPayment { amount, invoices, announcement: reference, value_date: day }),
         "bank" => (SUPPLIER, DocumentBody::Source { source: Source::Bank, posted_through: Some(day.add_days(-1)) }),
+        "import" => {
+            let (issue_date, is_listed, due_date, open, exclusion) = (day.add_days(-13), false, None, None, None);
+            let body = DocumentBody::ImportedInvoice { amount, issue_date, due_date, is_listed, open, exclusion };
+            return mill.issue_document(0, SUPPLIER, Document { number: words[2].into(), body }).unwrap();
+        }
+        "attest" => (SUPPLIER, DocumentBody::PostedThrough { day, first_day: None }),
         "books" => (SUPPLIER, DocumentBody::Source { source: Source::Books, posted_through: None }),
         "state-credit" => {
             let (list, next_payment_run) = (ItemList::Receivables, None);
@@ -100,6 +106,8 @@ fn pays_only_what_nothing_else_pays() {
         ("credit 50 B; dispute 40 A", "A 60 Disputed 40, B 150, C 300"),
         ("hold 10 A; hold 20 B", "A 90 Disputed 10, B 180 Disputed 20, C 300"),
         ("queued dispute 200 B", "A 100, B 0 Disputed 200, C 300"),
+        ("import 40 D", "D 0 Unconfirmed 40, A 100, B 200, C 300"),
+        ("import 40 D; attest", "D 40, A 100, B 200, C 300"),
         ("exclude 0 B", "A 100, B 0 Excluded 200, C 300"),
         ("announce 130 A B", "A 0 Announced 100, B 170 Announced 30, C 300"),
         ("bank; announce 300 A B; release", "A 100, B 200, C 300"),
