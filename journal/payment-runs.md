@@ -38,3 +38,16 @@ announcement, which stayed. A cancellation now also searches the logs for the ru
 ## The remaining case
 A whole directory is put back to the seconds between a run's last announcement and its file, and no holder that has the file answers. The node takes the
 run for interrupted. Its successor has the same message id, which banks refuse for a while, but only the bank's check then prevents a second payment.
+
+## Measurements
+`crates/server/web/tests/payment-run-benchmark.js` with 3,000 supplier processes and 9,000 bills, all on 10 cores and one shared disk, in the `profiling`
+build. Each time is from the preview to the saved file, and each run was cancelled before the next. The payer's peak was 158 MB.
+
+| | Three runs, alternately (s) |
+|---|---|
+| Command line | 2.45, 2.65, 2.70 |
+| API | 1.94, 2.27, 2.75 |
+| Page, in Chromium | 2.24, 2.99, 3.45 |
+| Cancelling a run | 1.18 to 1.32 |
+
+The times grow, probably because the planner reads every earlier announcement of a bill that is still open. That was not profiled.

@@ -209,10 +209,19 @@ impl Client {
 fn build_agent(timeout: Duration) -> Agent {
     // A proxy from the environment would see the token.
     let config = Agent::config_builder().proxy(None).http_status_as_error(false).timeout_connect(Some(CONNECT_TIMEOUT));
+    config
+        .tls_config(build_tls_config())
+        .timeout_per_read(Some(timeout))
+        .timeout_per_write(Some(timeout))
+        .build()
+        .into()
+}
+
+/// Returns the TLS settings of every HTTPS request, which trust the certificates of the operating system.
+pub fn build_tls_config() -> TlsConfig {
     #[expect(deprecated, reason = "ring has no post-quantum key exchange, but aws-lc-rs costs 50 ms at each start")]
     let provider = rustls::crypto::ring::default_provider().into();
-    let tls = TlsConfig::builder().root_certs(RootCerts::PlatformVerifier).unversioned_rustls_crypto_provider(provider);
-    config.tls_config(tls.build()).timeout_per_read(Some(timeout)).timeout_per_write(Some(timeout)).build().into()
+    TlsConfig::builder().root_certs(RootCerts::PlatformVerifier).unversioned_rustls_crypto_provider(provider).build()
 }
 
 fn parse_body<T: DeserializeOwned>(body: impl Read) -> Result<T, ClientError> {

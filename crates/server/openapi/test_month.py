@@ -42,6 +42,7 @@ from sinbrook_client.api.trustlines import finalize_set_offs, get_trustline, lis
 import administration
 import keys
 import logins
+import notifications
 import open_amounts
 import payment_runs
 from support import TODAY, UNCALLED_OPERATIONS, Trustline, build_file, expect_success, run_node
@@ -202,6 +203,7 @@ def test_runs_a_month_through_every_route(cycle: list[Trustline], newcomer: Auth
     administration.invite_from_file(flour.supplier)
     administration.withdraw_and_dismiss(flour.supplier, newcomer)
     administration.monitor_node(flour.supplier)
+    notifications.set_webhook(flour.customer)
     logins.manage_logins(flour)
     keys.replace_customer_key(flour)
     # It needs a host, which the checks of the web page start.

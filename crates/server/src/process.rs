@@ -197,7 +197,9 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: &RunOp
     };
     let endpoint = Arc::new(Endpoint::new(&identity, handle.clone(), invitations, config.relay.then(Relay::default)));
     tracing::info!(name = config.name, %public_key, api_url = config.get_api_url(), "the node is running");
-    let service = Service::start(config, data_directory, identity.clone(), endpoint.clone(), recovery_events).await;
+    let host_address = options.hosting.as_ref().map(|hosting| hosting.advertised_address.clone());
+    let service =
+        Service::start(config, data_directory, identity.clone(), endpoint.clone(), recovery_events, host_address).await;
     let mut state = AppState::new(service.clone());
     tokio::spawn(endpoint.clone().dial_own_addresses());
     peer_runtime.spawn(peer::run_dialer(dial_requests, endpoint.clone()));

@@ -32,6 +32,8 @@ mod issuing;
 mod keys;
 mod links;
 pub mod logins;
+pub mod notifications;
+mod outbound;
 mod outbox;
 pub mod own_key;
 mod own_side;
@@ -114,6 +116,8 @@ pub struct Service {
     backup_status: watch::Sender<Option<BackupStatus>>,
     must_restart: watch::Sender<bool>,
     authenticator: logins::Authenticator,
+    outbound: outbound::OutboundPolicy,
+    notification_tasks: std::sync::Mutex<tokio::task::JoinSet<()>>,
     plan_lock: Arc<Mutex<()>>,
     blocking_tasks: Arc<Semaphore>,
     /// Only a directory of an earlier release has them.
@@ -121,13 +125,14 @@ pub struct Service {
 }
 
 impl Service {
-    /// Starts the service of a running node, with its background tasks.
+    /// Starts the service of a running node, with its background tasks. A hosted firm has its `host_address`.
     pub async fn start(
         config: Config,
         data_directory: &Path,
         identity: Identity,
         endpoint: Arc<Endpoint>,
         recovery_events: UnboundedReceiver<RecoveryEvent>,
+        host_address: Option<String>,
     ) -> Arc<Self> {
         let (engine, local_settings) =
             (endpoint.invitations.engine.clone(), endpoint.invitations.local_settings.clone());
@@ -153,12 +158,15 @@ impl Service {
             backup_status: watch::Sender::new(None),
             must_restart: watch::Sender::new(false),
             authenticator: logins::Authenticator::default(),
+            outbound: outbound::OutboundPolicy { host_address },
+            notification_tasks: Default::default(),
             plan_lock: Arc::default(),
             waiting_credits: Default::default(),
             blocking_tasks: Arc::new(Semaphore::new(MAX_BLOCKING_TASKS.min(get_file_task_count() / 2))),
         });
         service.follow_source();
         service.follow_bank_details();
+        service.follow_channels();
         service.convert_transfers().await;
         if let Some(directory) = &service.config.backup_directory {
             tokio::spawn(service.clone().follow_backup_schedule(data_directory.join(directory)));

@@ -106,6 +106,7 @@ impl Service {
                 self.engine.apply_restrictions(self.local_settings.clone()).await;
                 self.apply_schedule().await;
                 self.follow_bank_details();
+                self.follow_channels();
                 self.engine.update(Node::handle_settings_applied).await;
                 tokio::spawn(self.endpoint.clone().resume_invitations());
             }

@@ -5,7 +5,7 @@ use clap::builder::StyledStr;
 
 /// Each heading with the names of its commands.
 const GROUPS: [(&str, &str); 13] = [
-    ("Node", "init run page login audit status attention"),
+    ("Node", "init run page login audit status attention notify"),
     ("Invitations", "invite accept invitations revoke accounts"),
     ("Trustlines", "trustlines trustline limit account close reopen write-off addresses dial connections"),
     ("Invoices", "source import exclude invoice credit-note approve dispute release"),

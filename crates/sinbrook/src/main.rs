@@ -19,6 +19,7 @@ mod keys;
 mod listing;
 mod log_writer;
 mod logins;
+mod notifications;
 mod output_file;
 mod page;
 mod payment_run;
@@ -105,6 +106,9 @@ enum Command {
     Recovery(recovery::Command),
     #[command(flatten)]
     Logins(logins::Command),
+    /// Get a webhook or an email for what needs attention, and for the bills that are set off
+    #[command(subcommand)]
+    Notify(notifications::Command),
     /// Print the OpenAPI document of the HTTP API
     Openapi,
     /// Print a shell completion script
@@ -139,6 +143,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Payments(command) => payments::run_command(command),
         Command::PaymentRuns(command) => payment_run::run_command(command),
         Command::BankAccounts(command) => bank_details::run_command(command),
+        Command::Notify(command) => notifications::run_command(command),
         Command::Logins(command) => logins::run_command(command),
         Command::Keys(command) => keys::run_command(command),
         Command::Recovery(command) => recovery::run_command(command),

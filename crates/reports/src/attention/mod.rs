@@ -10,6 +10,7 @@ use std::time::Duration;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use sinbrook_formats::calendar::to_timestamp;
+use sinbrook_formats::numbers::hash_text;
 use sinbrook_protocol::ledger::{DocumentKind, Side};
 use sinbrook_protocol::{Amount, Time, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
@@ -120,7 +121,7 @@ pub struct AttentionItem {
     amount: Option<Amount>,
     since: Option<Timestamp>,
     /// What is wrong, in full sentences.
-    message: String,
+    pub message: String,
 }
 
 /// What concerns the whole node.
@@ -241,6 +242,14 @@ impl Collector<'_> {
 }
 
 impl AttentionItem {
+    /// Returns a hash that stays the same while the problem lasts, although its amount and message change.
+    pub fn compute_key(&self) -> String {
+        // Each split and each refusal is an event of its own.
+        let since =
+            self.since.filter(|_| matches!(self.kind, AttentionKind::SplitLift | AttentionKind::RefusedDocument));
+        hash_text(&format!("{:?} {:?} {:?} {since:?}", self.kind, self.trustline_id, self.number))
+    }
+
     fn new(kind: AttentionKind, trustline: &Trustline, amount: Option<Amount>, message: String) -> Self {
         let PeerReference { trustline_id, peer_name, account_code } = trustline.get_peer_reference();
         Self {

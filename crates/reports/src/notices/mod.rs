@@ -2,11 +2,13 @@
 //!
 //! It follows from the log alone, and so does its number: both ends have the same notice.
 
+mod bills;
 mod content;
 mod list;
 
 use std::time::Duration;
 
+pub use bills::{SetOffBill, list_set_off_bills};
 pub(super) use content::{Notice, NoticeLine, read_settled_claims};
 pub use list::{ListedNotice, NoticeFilter, list_notices};
 use rusqlite::{Connection, Row, params};

@@ -16,6 +16,7 @@ mod lists;
 mod logins;
 mod metrics;
 mod node;
+mod notifications;
 pub mod openapi;
 mod parameters;
 mod payment_runs;
@@ -87,6 +88,7 @@ const PROTECTED_MODULES: &[BuildRouter] = &[
     logins::build_router,
     metrics::build_router,
     node::build_router,
+    notifications::build_router,
     payment_runs::build_router,
     peers::build_router,
     sessions::build_router,

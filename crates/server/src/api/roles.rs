@@ -28,7 +28,7 @@ const ROUTES: [(Role, Method, &str); 11] = [
     ),
     (Role::Clerk, Method::PUT, "/v1/posted-through /v1/trustlines/{id}/account-code"),
     (Role::Clerk, Method::DELETE, "/v1/refusals/{id} /v1/trustlines/{id}/outbox/{item_id}"),
-    (Role::Owner, Method::GET, "/v1/audit /v1/logins /v1/trustlines/{id}/authors"),
+    (Role::Owner, Method::GET, "/v1/audit /v1/logins /v1/notifications /v1/trustlines/{id}/authors"),
     (
         Role::Owner,
         Method::POST,
@@ -42,12 +42,13 @@ const ROUTES: [(Role, Method, &str); 11] = [
         "/v1/clearing /v1/logins/{name}/role /v1/profile /v1/source /v1/trustlines/{id}/address \
          /v1/trustlines/{id}/block /v1/trustlines/{id}/limits /v1/trustlines/{id}/set-off \
          /v1/trustlines/{id}/signing-key /v1/trustlines/{id}/write-off /v1/bank-details \
-         /v1/trustlines/{id}/bank-details",
+         /v1/notifications /v1/trustlines/{id}/bank-details",
     ),
     (
         Role::Owner,
         Method::DELETE,
-        "/v1/invitations/{id} /v1/logins/{name} /v1/trustlines/{id}/block /v1/trustlines/{id}/write-off",
+        "/v1/invitations/{id} /v1/logins/{name} /v1/notifications/{kind} \
+         /v1/trustlines/{id}/block /v1/trustlines/{id}/write-off",
     ),
 ];
 

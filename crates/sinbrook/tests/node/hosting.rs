@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 use sinbrook_protocol::TrustlineId;
 use tempfile::TempDir;
 
+use crate::notifications::start_server;
 use crate::support::{TestNode, allocate_loopback_address, build_command, wait_for_agreement, wait_until};
 
 const DOMAIN: &str = "host.test";
@@ -191,6 +192,18 @@ fn firms_clear_a_loop_with_an_outside_node_across_kills() {
     kill_process(host_pid, Signal::CONT).and_then(|()| kill_process(host_pid, Signal::TERM)).unwrap();
     assert!(host.process.as_mut().unwrap().0.wait().unwrap().success());
     assert_eq!(fs::read_to_string(host.root.path().join("log")).unwrap().matches("the node has stopped").count(), 2);
+}
+
+#[test]
+fn firm_cannot_aim_notifications_at_its_host() {
+    let host = TestHost::launch();
+    let (firm, (address, connections)) = (host.add_firm("Bakery"), start_server(|_| Some(String::new())));
+    let (url, server) = (format!("https://{address}/"), format!("smtps://{address}"));
+    let email = ["email", "a@example.com", "--from", "a@example.com", "--username", "a", "--server", &server];
+    for arguments in [&["webhook", &url][..], &email] {
+        assert!(firm.run_failing(&[&["notify"], arguments].concat()).contains("only public servers"));
+    }
+    assert_eq!(connections.lock().unwrap().len(), 0);
 }
 
 #[test]

@@ -24,6 +24,7 @@ mod invitations;
 mod keys;
 mod limits;
 mod logins;
+mod notifications;
 mod outages;
 mod overview;
 mod paths;

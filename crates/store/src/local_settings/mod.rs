@@ -4,6 +4,7 @@ mod bank;
 mod invitation;
 mod keys;
 mod logins;
+mod notifications;
 mod records;
 mod rows;
 
@@ -24,6 +25,7 @@ pub use self::bank::{BankApproval, StatedBankDetails};
 pub use self::invitation::{Extension, Invitation, get_invitation_id};
 pub use self::keys::{Block, PeerKeys};
 pub use self::logins::{Credential, Login, LoginKind, Role, Verifier};
+pub use self::notifications::NotificationChannel;
 pub use self::records::{InvitationRecord, InvitationState};
 use crate::clearing::{ClearingHours, Override};
 use crate::database::{Reader, Store, StoreError};
@@ -56,6 +58,8 @@ pub struct LocalSettings {
     pub bank_details: Option<StatedBankDetails>,
     /// The accounts to which payment runs pay.
     pub bank_approvals: BTreeMap<TrustlineId, BankApproval>,
+    /// Where notifications go, by kind.
+    pub notification_channels: BTreeMap<String, NotificationChannel>,
     /// The exports of set-offs for the accounting system, by number.
     pub set_off_exports: BTreeMap<u32, SetOffExport>,
     /// What releases up to 0.4.0 recorded about their exports. The next export converts it.

@@ -65,6 +65,7 @@ impl LocalSettings {
             has_collection_answer,
             bank_details,
             bank_approvals,
+            notification_channels,
             set_off_exports,
             export_times,
             export_closings,

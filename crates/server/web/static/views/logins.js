@@ -16,6 +16,7 @@ import {
 } from "../dom.js";
 import { formatKeyword, formatTime } from "../format.js";
 import { getLabel } from "../labels.js";
+import { createNotificationsCard } from "./notifications.js";
 import { listProfileFields, saveProfile } from "./setup.js";
 import { checkRepetition, NEW_PASSWORD_FIELDS } from "./sign-in.js";
 
@@ -141,6 +142,7 @@ export function createLoginsView() {
     heading,
     note,
     createCard("Logins", buttons, createTable("/v1/logins", LOGIN_COLUMNS, "No named logins yet.")),
+    createNotificationsCard(),
     createCard("Audit list", createTable("/v1/audit", AUDIT_COLUMNS, "No changes yet.")),
   ];
 }
