@@ -56,6 +56,10 @@ impl Replica {
         let is_allowed = match &operation {
             Operation::Reserve(reserve) => self.allows_reserve(reserve, clocks),
             Operation::SetOff { .. } => self.allows_set_off() && clocks.queueing_delay <= MAX_PROPOSAL_DELAY,
+            Operation::Document(document) => {
+                let issuer = if origin == Origin::Sequencer { Side::Sequencer } else { Side::Follower };
+                !self.get_latest_state().needs_unlocked_room(issuer, document)
+            }
             _ => true,
         };
         if !is_allowed {

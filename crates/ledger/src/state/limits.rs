@@ -2,7 +2,7 @@
 
 use super::{Rejection, TrustlineState};
 use crate::items::Total;
-use crate::{Amount, Side};
+use crate::{Amount, Document, DocumentBody, DocumentKind, HoldReason, Side};
 
 impl TrustlineState {
     /// Returns what `debtor` owes the other side. It is negative if `debtor` is owed.
@@ -32,6 +32,25 @@ impl TrustlineState {
         }
         self.add_debt(debtor, amount);
         Ok(())
+    }
+
+    /// Returns whether `document` of `issuer` fits the limit, but would leave the late commit of an unlocked reservation no room.
+    /// An announcement counts as its payment. What a source states is never delayed by a limit.
+    pub(crate) fn needs_unlocked_room(&self, issuer: Side, document: &Document) -> bool {
+        let (debtor, counts_holds) = match document.body {
+            DocumentBody::BankPayment { .. } | DocumentBody::ImportedInvoice { is_listed: true, .. } => return false,
+            DocumentBody::Hold { reason: HoldReason::Payment, .. } => (issuer.get_opposite(), true),
+            _ if document.get_kind() == DocumentKind::Invoice => (issuer.get_opposite(), true),
+            _ if matches!(document.get_kind(), DocumentKind::Payment | DocumentKind::CreditNote) => (issuer, false),
+            _ => return false,
+        };
+        let unlocked = self.reservations.iter().filter(|open| open.is_unlocked && open.get_upstream() == debtor);
+        let unlocked_amount = Amount::sum_capped(unlocked.map(|open| open.reserve.amount));
+        let (limit, debt) = (self.get_limit(debtor), self.get_debt(debtor) + document.get_amount().unwrap_or_default());
+        let held_amount = if counts_holds { self.get_held_amount(debtor.get_opposite()) } else { Amount::ZERO };
+        unlocked_amount > Amount::ZERO
+            && debt <= limit
+            && debt + held_amount + self.sum_reservations(debtor).locked + unlocked_amount > limit
     }
 
     pub(super) fn add_debt(&mut self, debtor: Side, amount: Amount) {

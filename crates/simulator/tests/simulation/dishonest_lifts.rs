@@ -5,14 +5,14 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 use sinbrook_protocol::identity::{LiftId, Secret};
-use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason, Setting, Verdict};
+use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason, Setting, Source, Verdict};
 use sinbrook_protocol::lift::{RECOVERY_PERIOD, Schedule};
 use sinbrook_protocol::wire::{Message, Signal};
 use sinbrook_protocol::{Amount, Time};
 use sinbrook_simulator::simulator::{CrashKind, Fault, FaultKind, Options, build_invoice};
 
 use crate::campaign::get_seeds;
-use crate::support::{DAY, DEBT, LIMIT, MINUTE, Ring, SAVED, SECOND, SimulationExt};
+use crate::support::{DAY, DEBT, LIMIT, MINUTE, QUEUED, Ring, SAVED, SECOND, SimulationExt};
 
 const HOP_COUNT: u16 = 6;
 
@@ -234,14 +234,14 @@ fn unlocked_debt_is_lifted_again_only_as_far_as_its_late_commit_has_room() {
 }
 
 #[test]
-fn documents_do_not_wait_for_an_unlocked_reservation() {
+fn documents_do_not_wait_for_an_unlocked_reservation_whose_late_commit_keeps_its_room() {
     let (mut ring, secret) = start_attack();
     let ([creditor, debtor], now) = ([2, 3].map(|position| ring.get_firm(position)), ring.simulation.get_time());
     send_signal(&mut ring, now, [0, 1], secret.get_lift_id(), Signal::Cancel);
     ring.simulation.run_for(3 * SECOND);
     let (invoices, announcement) = (Vec::new(), Some("1".to_string()));
     for (firm, peer, body) in [
-        (debtor, creditor, DocumentBody::Amend(vec![Setting::GrantedLimit(Amount::ZERO)])),
+        (debtor, creditor, DocumentBody::Amend(vec![Setting::GrantedLimit(DEBT)])),
         (debtor, creditor, DocumentBody::Hold { amount: DEBT, reason: HoldReason::Payment, invoices: Vec::new() }),
         (creditor, debtor, DocumentBody::Payment { amount: DEBT, invoices, announcement }),
         (creditor, debtor, build_invoice("", LIMIT).body),
@@ -251,16 +251,57 @@ fn documents_do_not_wait_for_an_unlocked_reservation() {
     assert!(ring.find_reservation(2).is_some());
 }
 
-/// Commits an unlocked lift after node 3 has paid its debt to node 2. Returns the net debts before the commit.
-fn commit_after_payment() -> (Ring, Vec<Amount>) {
+/// Node 3 gives node 2 no credit. A document would end its unlocked debt, and the lift then commits late or aborts.
+#[test]
+fn late_commit_on_paid_debt_changes_no_net_balance() {
+    let bodies = [
+        (2, DocumentBody::Payment { amount: DEBT, invoices: Vec::new(), announcement: None }),
+        (3, DocumentBody::Hold { amount: DEBT, reason: HoldReason::Payment, invoices: Vec::new() }),
+        (3, build_invoice("", DEBT).body),
+    ];
+    for ((position, body), is_committed) in bodies.iter().flat_map(|case| [(case, true), (case, false)]) {
+        let (mut ring, secret) = start_attack();
+        let ([creditor, debtor], now) = ([2, 3].map(|position| ring.get_firm(position)), ring.simulation.get_time());
+        ring.simulation.switch_clearing(false);
+        send_signal(&mut ring, now, [0, 1], secret.get_lift_id(), Signal::Cancel);
+        ring.simulation.run_for(3 * SECOND);
+        let limit =
+            Document { number: "1".into(), body: DocumentBody::Amend(vec![Setting::GrantedLimit(Amount::ZERO)]) };
+        assert_eq!(ring.simulation.post_document(debtor, creditor, limit), SAVED);
+        let [issuer, peer] = if *position == 2 { [creditor, debtor] } else { [debtor, creditor] };
+        assert_eq!(
+            ring.simulation.post_document(issuer, peer, Document { number: "late".into(), body: body.clone() }),
+            QUEUED
+        );
+        assert_eq!(ring.simulation.post_document(creditor, debtor, build_invoice("ordinary", Amount(1))), SAVED);
+        let earlier_net_debts = list_net_debts(&ring);
+        let verdict = if is_committed { Verdict::Commit(secret) } else { Verdict::Abort };
+        send_signal(&mut ring, now, [0, HOP_COUNT - 1], secret.get_lift_id(), Signal::Decided(verdict, None));
+        ring.simulation.run_for(SECOND);
+        let view = ring.simulation.get_view(issuer, peer);
+        assert_eq!((view.pending_count, view.record.state.get_over_limit_amount(view.side)), (0, Amount::ZERO));
+        assert_eq!(ring.simulation.get_disk(issuer).get_refusals().is_empty(), !is_committed);
+        assert!(!is_committed || list_net_debts(&ring) == earlier_net_debts);
+    }
+}
+
+/// The statement of a source is a fact, which no reservation delays.
+#[test]
+fn late_commit_on_a_bank_payment_leaves_a_signed_claim_until_the_limit_has_room() {
     let (mut ring, secret) = start_attack();
     let ([creditor, debtor], now) = ([2, 3].map(|position| ring.get_firm(position)), ring.simulation.get_time());
     ring.simulation.switch_clearing(false);
     send_signal(&mut ring, now, [0, 1], secret.get_lift_id(), Signal::Cancel);
     ring.simulation.run_for(3 * SECOND);
+    let (invoices, value_date) = (Vec::new(), now.get_date());
     for (firm, peer, body) in [
         (debtor, creditor, DocumentBody::Amend(vec![Setting::GrantedLimit(Amount::ZERO)])),
-        (creditor, debtor, DocumentBody::Payment { amount: DEBT, invoices: Vec::new(), announcement: None }),
+        (
+            creditor,
+            debtor,
+            DocumentBody::Source { source: Source::Bank, posted_through: Some(value_date.add_days(-1)) },
+        ),
+        (creditor, debtor, DocumentBody::BankPayment { amount: DEBT, invoices, announcement: None, value_date }),
     ] {
         assert_eq!(ring.simulation.post_document(firm, peer, Document { number: "1".into(), body }), SAVED);
     }
@@ -268,20 +309,6 @@ fn commit_after_payment() -> (Ring, Vec<Amount>) {
     let commit = Signal::Decided(Verdict::Commit(secret), None);
     send_signal(&mut ring, now, [0, HOP_COUNT - 1], secret.get_lift_id(), commit);
     ring.simulation.run_for(SECOND);
-    (ring, earlier_net_debts)
-}
-
-#[test]
-#[should_panic(expected = "bug 5203")]
-fn late_commit_on_paid_debt_changes_no_net_balance() {
-    let (ring, earlier_net_debts) = commit_after_payment();
-    assert_eq!(list_net_debts(&ring), earlier_net_debts, "bug 5203: the claim of node 3 is outside its balance");
-}
-
-#[test]
-fn late_commit_on_paid_debt_leaves_a_signed_claim_until_the_limit_has_room() {
-    let (mut ring, earlier_net_debts) = commit_after_payment();
-    let [creditor, debtor] = [2, 3].map(|position| ring.get_firm(position));
     let view = ring.simulation.get_view(creditor, debtor);
     assert_eq!(view.record.state.get_debt(view.side) + view.record.state.get_over_limit_amount(view.side), DEBT);
     assert!(ring.simulation.summarize_logs().iter().all(|summary| summary.violations.is_empty()));
