@@ -33,6 +33,8 @@ use sinbrook_protocol::{Amount, LinkId, Node, Time, TrustlineId};
 
 /// The true clock at the start of every simulation: 2030-01-01 00:00 UTC.
 pub const START_TIME: Time = Time(1_893_456_000_000_000);
+/// An owner who confirms restores first lets the holders answer for this long.
+pub const CONFIRMATION_DELAY: Duration = Duration::from_secs(45);
 /// The step in which [`Simulation::run_until_idle`] advances.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 

@@ -9,9 +9,7 @@ use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_protocol::{LinkId, Node, Time, TrustlineId, wire};
 
 use super::{Host, Input, Lie};
-
-/// An owner who confirms restores first lets the holders answer for this long.
-const CONFIRMATION_DELAY: Duration = Duration::from_secs(45);
+use crate::simulator::CONFIRMATION_DELAY;
 
 impl Host {
     pub(super) fn has_holders(&self) -> bool {

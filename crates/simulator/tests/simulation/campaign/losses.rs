@@ -286,14 +286,14 @@ fn lost_directories_at_single_steps_break_no_promise() {
     assert_losses_pass(|seed| History::create(seed, Some(LossInjector::default())).run());
 }
 
+/// A lift waits for a restored node that is next on its loop, and whose holders are away.
 #[test]
-#[should_panic(expected = "late commit")]
-fn seeds_of_bug_6207_commit_no_unlocked_edge() {
-    super::run_small_seed(4_007_087, Severity::Overdue);
+fn regression_seed_of_a_restored_node_without_holders_breaks_no_promise() {
+    restores::run_restore_rounds(Scenario::with_losses(4_003_435, restores::SEVERITIES)).unwrap();
 }
 
+/// A node aborts at its deadline, the next one unlocks, and the first loses its abort with its disk.
 #[test]
-#[should_panic(expected = "resolution")]
-fn seeds_of_bug_6207_resolve_their_lifts_in_time() {
-    restores::run_restore_rounds(Scenario::with_losses(4_003_435, restores::SEVERITIES)).unwrap();
+fn regression_seed_of_a_lost_abort_breaks_no_promise() {
+    super::run_small_seed(4_007_087, Severity::Overdue);
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use sinbrook_simulator::checker::{FaultHistory, LiftEdge, LiftKey, LogSummary, get_resolution_timeout};
-use sinbrook_simulator::simulator::{Fault, FaultKind, Simulation};
+use sinbrook_simulator::simulator::{CONFIRMATION_DELAY, Fault, FaultKind, Simulation};
 
 use super::splits::is_separating;
 use crate::support::HOUR;
@@ -51,6 +51,19 @@ pub fn check_resolution_times(
                 if fault.start <= deadline {
                     deadline = deadline.max(fault.get_end() + timeout);
                 }
+            }
+            // A restored neighbour may have the next edge in its record, so it answers only after its holders or its owner.
+            let waits_for_holders = |restored: u32| {
+                let is_active = |fault: &&&Fault| (fault.start..fault.get_end()).contains(&(deadline - timeout));
+                simulation.get_peers(restored).iter().any(|peer| firms.contains(peer))
+                    && faults.iter().filter(is_active).any(|fault| is_affected(fault, restored))
+            };
+            let mut restored_firms = faults
+                .iter()
+                .filter(|fault| fault.start < deadline)
+                .filter_map(|fault| fault.kind.get_rolled_back_firm());
+            if simulation.get_options().holder_count > 0 && restored_firms.any(waits_for_holders) {
+                deadline = deadline + CONFIRMATION_DELAY;
             }
             let excess = edge.reserved_at + get_duration(edge) - deadline;
             ensure!(excess.is_zero(), "resolution: lift {lift} stayed open {excess:?} too long on a connected loop");

@@ -10,7 +10,7 @@ use sinbrook_simulator::simulator::{Fault, FaultKind, Simulation};
 use super::{Counts, losses};
 
 /// Faults that end within this time of a lift's start never split it.
-const RECOVERY_PERIOD: Duration = Duration::from_hours(7 * 24);
+pub const RECOVERY_PERIOD: Duration = Duration::from_hours(7 * 24);
 /// A firm whose faults are all this short counts as reachable.
 const MAX_BRIEF_FAULT: Duration = Duration::from_secs(30);
 /// A weekend is shorter than this.
