@@ -28,7 +28,7 @@ Wrong guesses about the checks: a holder that a closure replaces has nothing to 
 `settle` entry and decide again.
 
 ## Results
-In 50,000 seeds on commit c0acaaa5, 27,527 trustlines lost both disks, and 16,678 of them lost entries. Both owners were told in 12,640 of those. The check
+In 50,000 seeds on commit c0acaaa5, 27,527 trustlines lost both disks, and 16,678 of them lost entries. Both owners were told in 12,640 of those, before [7703](bugs/7703.md). The check
 requires that only after two empty disks, since an old one can look like a restart. [6207](bugs/6207.md) has the latest failures.
 
 A seed took 77 ms of CPU in a release build on a loaded machine. The profile is flat, with 17% in the allocator and no function above 5%, so nothing was changed.

@@ -113,6 +113,8 @@ pub enum RecoveryMessage {
     Discard,
     /// The sender has lost its disk since it last compared this trustline's log. It precedes that comparison.
     LostDisk,
+    /// The sender has told its owner at this time that the trustline may have lost entries. It needs ledger version 9.
+    LostEntries(Time),
 }
 
 impl RecoveryMessage {

@@ -65,6 +65,7 @@ impl Node {
         self.lifts.handle_data_loss(now);
         let outbox_end = self.links.iter().map(|state| state.replica.get_restored_end()).max().or(Some(0));
         self.set_restored_mode(RestoredMode { restored_at: now.shift(self.wall_clock_offset), outbox_end });
+        self.report_late_links(now);
     }
 
     fn set_restored_mode(&mut self, mode: RestoredMode) {

@@ -260,6 +260,28 @@ fn entries_return_up_to_the_last_record_if_both_ends_lose_them() {
     }
 }
 
+/// Only [`THIEF`], which returns after an hour, can show that the disk of [`CUSTOMER`] is old.
+#[test]
+fn both_owners_are_told_although_one_learns_of_its_old_disk_after_the_catch_up() {
+    let mut simulation = build_network(0);
+    simulation.run_for(2 * LOG_UPLOAD_DELAY);
+    let backup = simulation.take_backup(CUSTOMER);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("lost", CENT)), SAVED);
+    assert_eq!(simulation.post_document(THIEF, CUSTOMER, build_invoice("proof", CENT)), SAVED);
+    stop_firms(&mut simulation, &[THIEF], HOUR);
+    simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::EmptyDisk), SECOND);
+    simulation.start_fault(FaultKind::Crash(CUSTOMER, CrashKind::OldDisk(backup)), SECOND);
+    let list_reports = |simulation: &Simulation| {
+        [(OWNER, CUSTOMER), (CUSTOMER, OWNER)].map(|(firm, peer)| {
+            simulation.get_node(firm).unwrap().find_lost_entry_count(simulation.get_link(firm, peer).unwrap())
+        })
+    };
+    simulation.run_for(MINUTE);
+    assert!(simulation.get_view(OWNER, CUSTOMER).is_synced && list_reports(&simulation) == [None; 2]);
+    simulation.run_for(HOUR);
+    assert_eq!(list_reports(&simulation), [Some(0); 2]);
+}
+
 #[test]
 fn refused_invoice_of_an_old_disk_stays_refused_whatever_the_clock_did() {
     for seed in 0..4 {

@@ -7,6 +7,7 @@
 mod download;
 mod endings;
 mod holder;
+mod losses;
 mod upload;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use serde_bytes::ByteBuf;
 use self::download::{Download, RecoveredOutbox};
 use self::endings::UnlistedRefusal;
 use self::holder::HeldRecords;
+use self::losses::{LOSS_REPORT_DURATION, LOST_PREFIX};
 use self::upload::{Changes, Upload};
 use super::effects::Effect;
 use super::{Node, RequestId};
@@ -34,10 +36,6 @@ const START_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same for a restored node, which also needs the answers of half of its holders.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// A start drops the reports of lost entries that are older than this.
-const LOSS_REPORT_DURATION: Duration = Duration::from_hours(30 * 24);
-
-const LOST_PREFIX: &str = "local/lost/";
 const PROGRESS_PREFIX: &str = "local/progress/";
 const STALE_PREFIX: &str = "local/stale/";
 const CONFIRMED_AT_KEY: &str = "local/confirmed-at";
@@ -63,7 +61,6 @@ struct Session {
     /// The peer has segments of this node.
     has_segments: bool,
     accepts_logs: bool,
-    has_peer_lost_disk: bool,
     download: Option<Box<Download>>,
     upload: Option<Box<Upload>>,
 }
@@ -114,6 +111,10 @@ pub(super) struct Recovery {
     catching_up_links: BTreeSet<LinkId>,
     /// The links that have lost entries, or may have, with the number of those that are known and the time of the report.
     lost_counts: BTreeMap<LinkId, (u64, Time)>,
+    /// The links whose peers have reported a lost disk in this run.
+    lost_peers: BTreeSet<LinkId>,
+    /// The links that had caught up in this run before the node learned of its loss, with that time.
+    late_links: BTreeMap<LinkId, Time>,
     changes: Changes,
     /// The documents of earlier runs wait for half of the holders.
     is_outbox_waiting: bool,
@@ -292,9 +293,11 @@ impl Node {
             RecoveryMessage::Store(header, bytes) => self.hold_segment(link, header, bytes)?,
             RecoveryMessage::Fetch => self.send_held_segments(link)?,
             RecoveryMessage::LostDisk => {
-                session.has_peer_lost_disk = true;
-                self.check_double_loss(now, link);
+                if self.recovery.lost_peers.insert(link) {
+                    self.check_double_loss(now, link);
+                }
             }
+            RecoveryMessage::LostEntries(reported_at) => self.handle_peer_report(now, link, reported_at),
             RecoveryMessage::Discard => self.discard_segments(link)?,
         }
         Ok(())
@@ -337,13 +340,15 @@ impl Node {
 
     /// Takes the end of the comparison of the log of `link`.
     pub(super) fn handle_recovered_link(&mut self, now: Time, link: LinkId) {
-        let Some(session) = self.recovery.sessions.get(&link) else { return };
-        let (has_peer_lost_disk, is_stale) = (session.has_peer_lost_disk, self.has_lost_disk(link));
+        if !self.recovery.sessions.contains_key(&link) {
+            return;
+        }
+        self.check_double_loss(now, link);
         let entry_count = self.links[link.get_index()].replica.record.state.head.entry_count;
         self.recovery.catching_up_links.remove(&link);
         let known_count = self.recovery.stale_counts.remove(&link);
         let lost_count = known_count.unwrap_or(0).saturating_sub(entry_count);
-        if lost_count > 0 || (is_stale && has_peer_lost_disk) {
+        if lost_count > 0 {
             self.report_lost_entries(now, link, lost_count);
         }
         known_count.into_iter().for_each(|_| self.delete_link_value(STALE_PREFIX, link));
@@ -360,32 +365,6 @@ impl Node {
     pub fn has_lost_disk(&self, link: LinkId) -> bool {
         let has_caught_up = self.links[link.get_index()].caught_up_count.is_some();
         self.recovery.stale_counts.contains_key(&link) || (self.is_restored() && !has_caught_up)
-    }
-
-    /// Tells the owner if both ends of `link` have lost their disks. The catch-up cannot be checked then, so this precedes it.
-    fn check_double_loss(&mut self, now: Time, link: LinkId) {
-        if self.has_lost_disk(link)
-            && self.recovery.sessions.get(&link).is_some_and(|session| session.has_peer_lost_disk)
-        {
-            self.links[link.get_index()].replica.has_unproven_loss = true;
-            self.report_lost_entries(now, link, self.find_lost_entry_count(link).unwrap_or(0));
-        }
-    }
-
-    fn report_lost_entries(&mut self, now: Time, link: LinkId, lost_count: u64) {
-        let report = (lost_count, now.shift(self.wall_clock_offset));
-        self.write_value(format_link_key(LOST_PREFIX, link), &report);
-        self.recovery.lost_counts.insert(link, report);
-    }
-
-    fn report_lost_disk(&mut self, now: Time, link: LinkId) {
-        self.check_double_loss(now, link);
-        let has_lost_disk = self.has_lost_disk(link);
-        self.recovery.catching_up_links.extend(has_lost_disk.then_some(link));
-        // The connection may have ended before the peer had compared the logs too.
-        if (has_lost_disk || self.recovery.lost_counts.contains_key(&link)) && self.supports_recovery(link) {
-            self.send_message(link, Message::Recovery(RecoveryMessage::LostDisk));
-        }
     }
 
     fn supports_recovery(&self, link: LinkId) -> bool {
