@@ -54,7 +54,7 @@ export function createDateButton() {
   return createOwnerActionButton(title, async () => {
     const note = "Trustlines with a future date return to this one, once their other firms have confirmed it too.";
     /** @type {import("../components/fields.js").Field[]} */
-    const fields = [{ name: "today", label: "Today in UTC", type: "date", required: true }];
+    const fields = [{ name: "today", label: "Today in UTC", type: "date" }];
     openFormDialog({ title, note, fields, submitLabel: "Confirm" }, async ({ today }) => {
       /** @type {import("#api").Receipt} */
       const receipt = await sendJson("POST", "/v1/confirm-date", { today });
