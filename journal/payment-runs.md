@@ -50,4 +50,7 @@ build. Each time is from the preview to the saved file, and each run was cancell
 | Page, in Chromium | 2.24, 2.99, 3.45 |
 | Cancelling a run | 1.18 to 1.32 |
 
-The times grow, probably because the planner reads every earlier announcement of a bill that is still open. That was not profiled.
+Eight nodes traded for 35 s while two of them made concurrent runs, and a random node was killed every 3 to 4 s. Four such tests had 260 answered runs, 35 kills,
+1,299 cancelling and 117 restoring reservations, and 1,379 bills. At the end, the files paid exactly the open amount of each bill.
+
+The times of the table grow, probably because the planner reads every earlier announcement of a bill that is still open. That was not profiled.

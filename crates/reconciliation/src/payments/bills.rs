@@ -57,7 +57,7 @@ pub enum OmissionCause {
     OtherCurrency,
     #[error("the supplier's node is offline or blocked")]
     Offline,
-    #[error("its announcement was not saved in time; run again")]
+    #[error("it has changed during the run, or its announcement was not saved in time; run again")]
     NotAnnounced,
 }
 
