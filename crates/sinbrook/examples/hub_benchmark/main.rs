@@ -18,7 +18,7 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use peer::{HUB_LINK, LIMIT, Peer};
+use peer::{HUB_LINK, LIMIT, Peer, PeerHandle};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
@@ -41,7 +41,7 @@ struct Arguments {
     hub_cores: String,
     #[arg(long, default_value_t = 3000)]
     trustline_count: usize,
-    /// The hub's invoices a second while it clears
+    /// The invoices a second, from and to the hub, while it clears
     #[arg(long, default_value_t = 0)]
     invoice_rate: u32,
     /// For how long the hub clears
@@ -103,15 +103,25 @@ impl Hub {
         Ok(())
     }
 
-    /// Posts `count` invoices of 1.00 to `trustlines` in turn, one every `interval`. Returns the sorted latencies, which
-    /// count from the scheduled times.
-    fn post_invoices(&self, trustlines: &[TrustlineId], count: u32, interval: Duration) -> Result<Vec<Duration>> {
+    /// Issues `count` invoices of 1.00, one every `interval`: alternately to one of `customers` and from one of `suppliers`.
+    /// Returns the sorted latencies, which count from the scheduled times.
+    fn post_invoices(
+        &self,
+        customers: &[TrustlineId],
+        suppliers: &[PeerHandle],
+        count: u32,
+        interval: Duration,
+    ) -> Result<Vec<Duration>> {
         let start = Instant::now();
         let post_invoice = |index: u32| {
-            let id = trustlines[index as usize % trustlines.len()];
-            let invoice = json!({"trustline_id": id, "number": format!("live-{index}"), "amount": "1"});
-            let receipt: Value = self.client.post("/v1/invoices", &invoice)?;
-            ensure!(receipt["state"] == "saved", "an invoice is not saved: {receipt}");
+            let (peer_index, number) = (index as usize / 2 % customers.len(), format!("live-{index}"));
+            let is_saved = if index.is_multiple_of(2) {
+                let invoice = json!({"trustline_id": customers[peer_index], "number": number, "amount": "1"});
+                self.client.post::<Value>("/v1/invoices", &invoice)?["state"] == "saved"
+            } else {
+                suppliers[peer_index].save_document(build_invoice(&number, Amount(100)))
+            };
+            ensure!(is_saved, "invoice {number} is not saved");
             Ok((start + index * interval).elapsed())
         };
         let mut latencies = thread::scope(|scope| {
@@ -121,6 +131,8 @@ impl Hub {
             }));
             threads.into_iter().map(|thread| thread.join().unwrap()).collect::<Result<Vec<_>>>()
         })?;
+        let maxima = latencies.chunks((1.0 / interval.as_secs_f64()) as usize).flat_map(|chunk| chunk.iter().max());
+        println!("the slowest invoice of each second: {:.0?}", Vec::from_iter(maxima));
         latencies.sort();
         Ok(latencies)
     }
@@ -196,8 +208,8 @@ fn main() -> Result<()> {
     let invoice_count = arguments.invoice_rate * arguments.seconds;
     let latencies = thread::scope(|scope| {
         let interval = Duration::from_secs(1) / arguments.invoice_rate.max(1);
-        let (hub, trustlines) = (&hub, &trustlines);
-        let invoices = scope.spawn(move || hub.post_invoices(trustlines, invoice_count, interval));
+        let (hub, trustlines, suppliers) = (&hub, &trustlines, &peers[half_count..]);
+        let invoices = scope.spawn(move || hub.post_invoices(trustlines, suppliers, invoice_count, interval));
         measure_lifts(hub, arguments.seconds, payable)?;
         invoices.join().unwrap()
     })?;
@@ -208,7 +220,7 @@ fn main() -> Result<()> {
     println!("{}", hub.describe_usage()?);
     hub.client.put::<Value>("/v1/clearing", &json!({"enabled": false}))?;
     let status = hub.wait_for_status(|status| status.reservation_count == 0 && status.idle)?;
-    let expected = totals.receivable - totals.payable + Amount(100 * i64::from(invoice_count));
+    let expected = totals.receivable - totals.payable + Amount(100 * i64::from(invoice_count % 2));
     ensure!(status.totals.receivable - status.totals.payable == expected, "lifts have changed the hub's net position");
     drop(hub);
     Ok(fs::remove_dir_all(&arguments.directory)?)

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use sinbrook_engine::peer::messages::{AdmissionRequest, Stream, read_bounded_message, read_message, write_message};
@@ -12,7 +12,7 @@ use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_platform::random::generate_random_bytes;
 use sinbrook_protocol::discovery::RunQueue;
 use sinbrook_protocol::ledger::{Document, DocumentBody, Profile, Side, Terms};
-use sinbrook_protocol::node::{DuplicateProof, InstanceId, NodeOptions, Output, RequestId};
+use sinbrook_protocol::node::{DocumentState, DuplicateProof, InstanceId, NodeOptions, Output, RequestId};
 use sinbrook_protocol::recovery::RecoveryOptions;
 use sinbrook_protocol::wire::MAX_FRAME_BYTES;
 use sinbrook_protocol::{Amount, Identity, LinkId, Node, PublicKey, Signer, Time};
@@ -24,6 +24,7 @@ use tokio::time::{sleep, timeout};
 
 pub const HUB_LINK: LinkId = LinkId(0);
 pub const LIMIT: Amount = Amount(1 << 40);
+const TIMED_REQUEST: RequestId = RequestId(1);
 
 type Command = Box<dyn FnOnce(&mut Peer, Time) + Send>;
 
@@ -35,6 +36,16 @@ impl PeerHandle {
     pub fn send_command(&self, command: impl FnOnce(&mut Peer, Time) + Send + 'static) {
         self.0.send(Box::new(command)).ok();
     }
+
+    /// Issues `document` to the hub, and returns whether it is saved. One call may wait at a time.
+    pub fn save_document(&self, document: Document) -> bool {
+        let (sender, reply) = mpsc::channel();
+        self.send_command(move |peer, now| {
+            peer.reply_sender = Some(sender);
+            peer.node.submit_document(now, TIMED_REQUEST, HUB_LINK, document);
+        });
+        reply.recv() == Ok(true)
+    }
 }
 
 pub struct Peer {
@@ -45,6 +56,8 @@ pub struct Peer {
     commands: UnboundedReceiver<Command>,
     hub_stream: Option<WriteHalf<Stream>>,
     hub_packets: Vec<Packet>,
+    /// Gets the answer to the document with [`TIMED_REQUEST`].
+    reply_sender: Option<mpsc::Sender<bool>>,
     /// The other end of each link after [`HUB_LINK`].
     neighbours: Vec<(PeerHandle, LinkId)>,
 }
@@ -59,7 +72,17 @@ impl Peer {
         node.start_recovery(now, RecoveryOptions::default());
         let (sender, commands) = unbounded_channel();
         let (handle, hub_packets, neighbours) = (PeerHandle(sender), Vec::new(), Vec::new());
-        let mut peer = Self { node, identity, disk, handle, commands, hub_stream: None, hub_packets, neighbours };
+        let mut peer = Self {
+            node,
+            identity,
+            disk,
+            handle,
+            commands,
+            hub_stream: None,
+            reply_sender: None,
+            hub_packets,
+            neighbours,
+        };
         peer.open_trustline(hub_key);
         peer
     }
@@ -145,6 +168,9 @@ impl Peer {
                 Output::Frame(link, frame) => {
                     let (ref handle, link) = self.neighbours[link.get_index() - 1];
                     handle.send_command(move |peer, now| _ = peer.node.handle_frame(now, link, frame));
+                }
+                Output::Reply(TIMED_REQUEST, result) => {
+                    self.reply_sender.take().and_then(|sender| sender.send(result == Ok(DocumentState::Saved)).ok());
                 }
                 Output::Disconnect(link, reason) => eprintln!("a peer has closed its {link:?}: {reason}"),
                 _ => {}
