@@ -6,6 +6,7 @@
 //! storage thread and worker threads.
 
 pub mod authors;
+mod backlog;
 mod clock;
 mod commits;
 mod dial_state;
@@ -26,6 +27,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use backlog::{Backlog, SLICE_LINK_COUNT};
 use clock::Clock;
 use commits::CommitSignals;
 pub use handle::{EngineHandle, SubmitResult};
@@ -96,6 +98,7 @@ pub struct Engine {
     clock: Clock,
     poll: Poll,
     links: Links,
+    backlog: Backlog,
     peers: Arc<PeerTable>,
     /// If this node relays, the links that it has last told that it does not relay for them.
     unserved_links: Option<BTreeSet<LinkId>>,
@@ -152,6 +155,7 @@ impl Engine {
             node,
             clock,
             links: Links::new(poll.registry().try_clone()?),
+            backlog: Backlog::default(),
             poll,
             storage: Storage::new(store, waker.clone()),
             signer,
@@ -203,12 +207,18 @@ impl Engine {
             }
             self.scheduling_delay = scheduling.queue_delay;
             let run_queue = RunQueue { delay: scheduling.queue_delay, length: scheduling.queue_length };
-            self.node.handle_wakeup(now, now - idle_start, run_queue);
+            // Loop detection sees a cycle as one turn, and so merges as many of its messages.
+            if !self.backlog.is_in_cycle() {
+                self.node.handle_wakeup(now, now - idle_start, run_queue);
+            }
             self.handle_inputs(&events, std::mem::take(&mut was_paused))?;
             if self.is_duplicate {
                 return Err(EngineError::Duplicate);
             }
-            self.node.advance(self.clock.read_time());
+            match self.backlog.is_in_cycle() {
+                true => self.node.advance_without_discovery(self.clock.read_time()),
+                false => self.node.advance(self.clock.read_time()),
+            }
             // The storage thread commits while the frames leave. A commit on this thread would delay them.
             let inline_batch = match self.node.poll_write().inspect(|batch| self.commit_signals.start_commit(batch)) {
                 Some(batch) => self.storage.offload_commit(batch, self.node.get_link_count())?,
@@ -225,7 +235,8 @@ impl Engine {
     }
 
     fn get_timeout(&self) -> Option<Duration> {
-        if self.has_late_input || (self.links.get_readable_count() > 0 && !self.node.has_catch_up_backlog()) {
+        let has_unread_input = self.links.get_readable_count() > 0 && !self.node.has_catch_up_backlog();
+        if self.has_late_input || has_unread_input || !self.backlog.is_empty() {
             return Some(Duration::ZERO);
         }
         self.node
@@ -251,7 +262,7 @@ impl Engine {
             self.read_links(synced_count.min(MAX_LINKS_PER_READ));
         }
         let is_pipelined = self.requests.get_document_count() > PIPELINE_LINK_COUNT && !was_paused;
-        workers::set_pipelined(is_pipelined);
+        workers::set_load(self.node.get_link_count(), is_pipelined);
         let max_count = if is_pipelined { PIPELINE_LINK_COUNT } else { usize::MAX };
         let link_count = self.links.get_readable_count().min(max_count);
         let group_size = if self.node.is_catching_up() { MAX_CATCH_UP_LINKS_PER_READ } else { MAX_LINKS_PER_READ };
@@ -260,6 +271,14 @@ impl Engine {
                 break;
             }
             self.read_links(group_size.min(link_count - read_count));
+        }
+        // After a pause, all input must precede the expired timers.
+        while !self.backlog.is_empty() {
+            self.backlog.take_slice(&mut self.packet_buffer);
+            self.handle_packets(Vec::new());
+            if !was_paused {
+                break;
+            }
         }
         self.advance_heartbeats(self.clock.read_time());
         self.has_late_input = false;
@@ -272,10 +291,24 @@ impl Engine {
         self.requests.record_commit(self.commit_signals.finish_commit());
     }
 
+    /// Reads `link_count` links and handles their packets, except those that can wait at a busy node.
     fn read_links(&mut self, link_count: usize) {
-        let mut packets = std::mem::take(&mut self.packet_buffer);
         let handle_bytes = |link, byte_count| self.node.handle_bytes(self.clock.read_time(), link, byte_count);
-        let mut failures = self.links.read_packets(link_count, &mut packets, handle_bytes);
+        let failures = self.links.read_packets(link_count, &mut self.packet_buffer, handle_bytes);
+        if link_count > SLICE_LINK_COUNT || !self.backlog.is_empty() {
+            for (link, packet) in std::mem::take(&mut self.packet_buffer) {
+                let trustline = self.node.get_trustline(link);
+                let may_wait = trustline.is_synced && trustline.pending_count == 0;
+                self.backlog.add_packet(link, packet, may_wait, &mut self.packet_buffer);
+            }
+            self.packet_buffer.extend(failures.iter().flat_map(|(link, _)| self.backlog.take_link(*link)));
+        }
+        self.handle_packets(failures);
+    }
+
+    /// Handles the content of `packet_buffer`, and then closes the links with `failures`.
+    fn handle_packets(&mut self, mut failures: Vec<(LinkId, io::Error)>) {
+        let mut packets = std::mem::take(&mut self.packet_buffer);
         if packets.iter().any(|(_, packet)| matches!(packet, Packet::Frame(frame) if frame.has_document())) {
             self.boost.get_or_insert_with(|| ThreadPriority::get_current().start_boost());
         }

@@ -73,6 +73,7 @@ impl Engine {
         };
         match self.links.attach_connection(self.clock.read_time(), link, connection) {
             Ok(true) => {
+                drop(self.backlog.take_link(link));
                 let trustline = self.node.get_trustline(link);
                 tracing::debug!(trustline = %trustline.id, relay_address, "connected");
                 let peer_key = trustline.record.peer_key;
@@ -114,6 +115,7 @@ impl Engine {
         self.peers
             .set_disconnected(trustline.record.peer_key, choose_cause(&trustline, DisconnectionCause::Connecting));
         self.links.detach_connection(self.clock.read_time(), link, is_timeout);
+        drop(self.backlog.take_link(link));
         self.request_dial(link, true);
     }
 

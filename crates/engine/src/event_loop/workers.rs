@@ -12,8 +12,10 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// Fewer items do not pay for waking a worker. An ordinary node never has as many, so it starts no thread.
 pub const MIN_ITEM_COUNT: usize = 64;
-/// The same for started workers during a pipelined batch, whose turns are small and follow each other without a gap.
-const MIN_PIPELINED_ITEM_COUNT: usize = 16;
+/// The same for started workers at a node whose turns follow each other without a gap: during a pipelined batch, or with
+/// more links than [`MAX_ORDINARY_LINK_COUNT`]. Smaller hubs would only take the cores of their host's other nodes.
+const MIN_EAGER_ITEM_COUNT: usize = 4;
+const MAX_ORDINARY_LINK_COUNT: usize = 1000;
 const MAX_THREAD_COUNT: usize = 8;
 
 /// The engine thread is a member, so it does the items that no worker has started, and waits only for started ones.
@@ -24,18 +26,18 @@ static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
 });
 
 thread_local! {
-    static IS_PIPELINED: Cell<bool> = const { Cell::new(false) };
+    static IS_EAGER: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Records whether the turns of this thread belong to a pipelined batch.
-pub fn set_pipelined(is_pipelined: bool) {
-    IS_PIPELINED.set(is_pipelined);
+/// Records the `link_count` of this thread's node, and whether its turns belong to a pipelined batch.
+pub fn set_load(link_count: usize, is_pipelined: bool) {
+    IS_EAGER.set(is_pipelined || link_count > MAX_ORDINARY_LINK_COUNT);
 }
 
 /// Returns whether `item_count` items are enough to use the workers.
 pub fn is_parallel(item_count: usize) -> bool {
-    let is_eager = IS_PIPELINED.get() && LazyLock::get(&POOL).is_some();
-    item_count >= if is_eager { MIN_PIPELINED_ITEM_COUNT } else { MIN_ITEM_COUNT }
+    let is_eager = IS_EAGER.get() && LazyLock::get(&POOL).is_some();
+    item_count >= if is_eager { MIN_EAGER_ITEM_COUNT } else { MIN_ITEM_COUNT }
 }
 
 /// Returns the results of `function` in the order of `items`, without those that are `None`.
