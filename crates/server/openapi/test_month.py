@@ -40,6 +40,7 @@ from sinbrook_client.api.node import get_clearing, get_status, put_clearing
 from sinbrook_client.api.trustlines import finalize_set_offs, get_trustline, list_entries, put_limits
 
 import administration
+import connector
 import keys
 import logins
 import notifications
@@ -180,7 +181,9 @@ def check_statements(flour: Trustline) -> None:
     assert "300.50" in expect_success(get_journal.sync(client=client))
 
 
-def test_runs_a_month_through_every_route(cycle: list[Trustline], newcomer: AuthenticatedClient) -> None:
+def test_runs_a_month_through_every_route(
+    cycle: list[Trustline], newcomer: AuthenticatedClient, tmp_path: Path
+) -> None:
     flour, bread, lunches = cycle
     expect_success(put_clearing.sync(client=flour.customer, body=models.ClearingChange(enabled=False)))
     assert not expect_success(get_clearing.sync(client=flour.customer)).active
@@ -204,6 +207,7 @@ def test_runs_a_month_through_every_route(cycle: list[Trustline], newcomer: Auth
     administration.withdraw_and_dismiss(flour.supplier, newcomer)
     administration.monitor_node(flour.supplier)
     notifications.set_webhook(flour.customer)
+    connector.watch_directory(newcomer, tmp_path)
     logins.manage_logins(flour)
     keys.replace_customer_key(flour)
     # It needs a host, which the checks of the web page start.

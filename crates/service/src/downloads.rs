@@ -159,6 +159,9 @@ impl Service {
         permit: OwnedSemaphorePermit,
     ) -> Result<(DownloadFile, OwnedSemaphorePermit), ServiceError> {
         download.period.validate()?;
+        if download.kind == DownloadKind::RecordedExport && self.get_connector().program.is_some() {
+            return Err(ServiceError::invalid("the connector books the set-offs, so this file would book them twice"));
+        }
         let options = CompletenessOptions {
             kind: FileKind::Statement,
             allow_stale: download.stale.allow_stale,

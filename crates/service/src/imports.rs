@@ -105,7 +105,12 @@ impl Service {
         let accounts = self.read_accounts().await;
         let (mut booked_export, mut booked_sequences) = Default::default();
         let attested_exports = options.parse_booked_exports()?;
-        if options.complete || attested_exports.is_some() {
+        if let Some(sequences) = &options.booked_sequences {
+            if !accounts.iter().all(|account| sequences.contains_key(&account.id)) {
+                return Err(ServiceError::invalid("a trustline was opened while the books were read"));
+            }
+            booked_sequences = sequences.clone();
+        } else if options.complete || attested_exports.is_some() {
             let exports = self.read_set_off_exports().await?;
             let proposal =
                 exports.find_last().map_or(BookedExports::None, |export| BookedExports::Number(export.number));

@@ -20,6 +20,7 @@ mod books;
 mod changes;
 mod clearing;
 mod clearing_state;
+pub mod connector;
 mod credits;
 mod dates;
 mod documents;
@@ -33,7 +34,6 @@ mod keys;
 mod links;
 pub mod logins;
 pub mod notifications;
-mod outbound;
 mod outbox;
 pub mod own_key;
 mod own_side;
@@ -60,6 +60,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use sinbrook_client::api::BackupStatus;
+use sinbrook_connectors::outbound::OutboundPolicy;
 use sinbrook_engine::event_loop::{EngineHandle, RecoveryEvent};
 use sinbrook_engine::peer::Endpoint;
 use sinbrook_engine::settings_store::SettingsStore;
@@ -116,8 +117,9 @@ pub struct Service {
     backup_status: watch::Sender<Option<BackupStatus>>,
     must_restart: watch::Sender<bool>,
     authenticator: logins::Authenticator,
-    outbound: outbound::OutboundPolicy,
+    outbound: OutboundPolicy,
     notification_tasks: std::sync::Mutex<tokio::task::JoinSet<()>>,
+    connector: connector::ConnectorState,
     plan_lock: Arc<Mutex<()>>,
     blocking_tasks: Arc<Semaphore>,
     /// Only a directory of an earlier release has them.
@@ -158,13 +160,15 @@ impl Service {
             backup_status: watch::Sender::new(None),
             must_restart: watch::Sender::new(false),
             authenticator: logins::Authenticator::default(),
-            outbound: outbound::OutboundPolicy { host_address },
+            outbound: OutboundPolicy { host_address },
             notification_tasks: Default::default(),
+            connector: Default::default(),
             plan_lock: Arc::default(),
             waiting_credits: Default::default(),
             blocking_tasks: Arc::new(Semaphore::new(MAX_BLOCKING_TASKS.min(get_file_task_count() / 2))),
         });
         service.follow_source();
+        service.start_connector().await;
         service.follow_bank_details();
         service.follow_channels();
         service.convert_transfers().await;

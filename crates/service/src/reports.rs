@@ -62,6 +62,7 @@ impl Service {
     ) -> Result<Page<AttentionItem>, ServiceError> {
         let (own_key, statuses) = (self.identity.get_public_key(), self.read_link_statuses().await);
         let is_restored = self.engine.read_uncommitted(Node::is_restored).await;
+        let has_connector_error = self.get_connector().error.is_some();
         let changed_accounts = self.list_changed_accounts().await?;
         let (local_settings, duplicate_detected_at) =
             (self.local_settings.get(), *self.endpoint.duplicate_detected_at.borrow());
@@ -72,6 +73,7 @@ impl Service {
                 duplicate_detected_at,
                 withdrawals: &local_settings.forced_withdrawals,
                 changed_accounts: &changed_accounts,
+                has_connector_error,
             };
             let mut trustlines = Trustline::from_records(own_key, ledger.read_trustlines()?);
             Trustline::set_account_codes(&mut trustlines, &local_settings.account_codes);

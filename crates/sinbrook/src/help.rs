@@ -8,7 +8,7 @@ const GROUPS: [(&str, &str); 13] = [
     ("Node", "init run page login audit status attention notify"),
     ("Invitations", "invite accept invitations revoke accounts"),
     ("Trustlines", "trustlines trustline limit account close reopen write-off addresses dial connections"),
-    ("Invoices", "source import exclude invoice credit-note approve dispute release"),
+    ("Invoices", "source import connector exclude invoice credit-note approve dispute release"),
     ("Payments", "announce-payment confirm-payment bank-statement posted-through transfers resolve-transfer"),
     (
         "Payment runs",

@@ -5,6 +5,7 @@ mod addresses;
 mod backup;
 mod bank_details;
 pub mod connection;
+mod connector;
 mod control;
 #[cfg(feature = "testnet")]
 mod demo;
@@ -71,6 +72,8 @@ enum Command {
     Page(page::Arguments),
     /// Post the invoices of CSV, XML or PDF files, or state the open amounts by a complete export
     Import(import::Arguments),
+    /// Show, set up or run the connector, which imports the open items and books the set-offs
+    Connector(connector::Arguments),
     #[command(flatten)]
     Source(source::Command),
     /// Generate workloads and run them on real node processes
@@ -131,6 +134,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Host(arguments) => host::run_command(arguments),
         Command::Page(arguments) => page::run_command(arguments),
         Command::Import(arguments) => import::run_command(arguments),
+        Command::Connector(arguments) => connector::run_command(arguments),
         Command::Source(command) => source::run_command(command),
         Command::Run(arguments) => run::run_command(arguments),
         #[cfg(feature = "testnet")]

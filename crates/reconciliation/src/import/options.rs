@@ -35,6 +35,9 @@ pub struct ImportOptions {
     pub yearly_numbers: bool,
     /// Another name or an identifier that stands for this firm as the seller or payee.
     pub seller: Option<String>,
+    /// In place of `set_offs_through`, the last booked entry of each trustline, as a connector has read it.
+    #[serde(skip)]
+    pub booked_sequences: Option<BTreeMap<TrustlineId, u64>>,
 }
 
 impl ImportOptions {

@@ -78,6 +78,8 @@ pub enum AttentionKind {
     OpenTransfer,
     /// A statement of the creditor has raised open amounts, which are not set off until this firm approves them.
     IncreaseAwaitsApproval,
+    /// The last run of the connector has failed. The item concerns all trustlines.
+    FailedConnector,
     /// Receivables are out of clearing until this firm imports a current file. The item concerns all trustlines.
     OutdatedSource,
     /// A debtor has paid more than its invoices, and no set-off returns that.
@@ -137,6 +139,8 @@ pub struct NodeStatus<'a> {
     pub withdrawals: &'a [ForcedWithdrawal],
     /// The suppliers whose new bank details await approval.
     pub changed_accounts: &'a [TrustlineId],
+    /// The last run of its connector has failed.
+    pub has_connector_error: bool,
 }
 
 /// A document that left the outbox although the peer may have had it.
@@ -164,7 +168,7 @@ pub fn list_attention(
     ledger: &dyn LedgerReader,
     trustlines: &[Trustline],
     statuses: &[LinkStatus],
-    NodeStatus { now, is_restored, duplicate_detected_at, withdrawals, changed_accounts }: NodeStatus<'_>,
+    NodeStatus { now, is_restored, duplicate_detected_at, withdrawals, changed_accounts, has_connector_error }: NodeStatus<'_>,
     filter: &AttentionFilter,
     cursor: Option<Cursor>,
     limit: usize,
@@ -192,6 +196,11 @@ pub fn list_attention(
     }
     if is_restored {
         collector.add_item(0, AttentionItem::for_node(AttentionKind::Restored, trustlines, RESTORED_MESSAGE));
+    }
+    if has_connector_error {
+        let message =
+            "The connector cannot keep the books in step with this node. An owner sees the cause in its status.";
+        collector.add_item(0, AttentionItem::for_node(AttentionKind::FailedConnector, trustlines, message));
     }
     if let Some(time) = duplicate_detected_at.filter(|&time| now - time < DUPLICATE_MAX_AGE) {
         let message =

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::io::Write;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use sinbrook_formats::calendar::to_civil_date;
 use sinbrook_protocol::{Amount, LinkId};
 use utoipa::{IntoParams, ToSchema};
@@ -23,7 +23,7 @@ const SAGE_DETAILS_LENGTH: usize = 60;
 const SAGE_TAX_CODE: &str = "T9";
 
 /// The accounting system that imports the file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum AccountingLayout {
     /// A bank statement of the clearing account.
@@ -119,6 +119,11 @@ impl AccountingLayout {
 }
 
 impl ExportOptions {
+    /// Returns the options with the default accounts, except for `clearing_account`.
+    pub fn new(layout: AccountingLayout, clearing_account: Option<String>) -> Self {
+        Self { layout, clearing_account, receivable_account: None, payable_account: None, vendor_suffix: None }
+    }
+
     /// Refuses accounts that the layout cannot have.
     pub fn check_accounts(&self) -> Result<(), ReportError> {
         if self.lacks_sage_code(&self.clearing_account) {

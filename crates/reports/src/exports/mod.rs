@@ -4,6 +4,7 @@
 //! after its day was exported gets a later *export date*, and one that the records cannot explain stops the next export.
 
 mod assumed;
+mod bookings;
 mod layouts;
 mod legacy;
 mod payments;
@@ -17,6 +18,7 @@ use sinbrook_formats::calendar::{to_civil_date, to_timestamp};
 use sinbrook_protocol::{Date, Time, TrustlineId};
 use utoipa::ToSchema;
 
+pub use self::bookings::{Booking, BookingLine, BookingPlan, parse_reference, sum_lines};
 pub use self::layouts::{AccountingLayout, ExportOptions};
 pub use self::legacy::LegacyExports;
 use self::payments::Payment;
@@ -45,6 +47,9 @@ pub struct SetOffExport {
     /// returned. No log has them.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     assumed_payments: BTreeMap<TrustlineId, Vec<Payment>>,
+    /// A connector has booked it, and reads it back from the books.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_read_back: bool,
 }
 
 /// A firm's exports, ordered by number.

@@ -5,6 +5,7 @@ mod auth;
 mod batch;
 mod clearing;
 mod completion;
+mod connector;
 mod documents;
 mod downloads;
 mod error;
@@ -80,6 +81,7 @@ const PROTECTED_MODULES: &[BuildRouter] = &[
     audit::build_router,
     auth::build_router,
     clearing::build_router,
+    connector::build_router,
     documents::build_router,
     downloads::build_router,
     imports::build_router,

@@ -28,13 +28,14 @@ const ROUTES: [(Role, Method, &str); 11] = [
     ),
     (Role::Clerk, Method::PUT, "/v1/posted-through /v1/trustlines/{id}/account-code"),
     (Role::Clerk, Method::DELETE, "/v1/refusals/{id} /v1/trustlines/{id}/outbox/{item_id}"),
-    (Role::Owner, Method::GET, "/v1/audit /v1/logins /v1/notifications /v1/trustlines/{id}/authors"),
+    (Role::Owner, Method::GET, "/v1/audit /v1/connector /v1/logins /v1/notifications /v1/trustlines/{id}/authors"),
     (
         Role::Owner,
         Method::POST,
         "/v1/accounts/import /v1/backup /v1/confirm-date /v1/invitations /v1/invitations/accept /v1/invitations/preview \
          /v1/key/replace /v1/logins /v1/logins/{name}/reset /v1/recovery/phrase /v1/trustlines/batch \
-         /v1/trustlines/{id}/close /v1/trustlines/{id}/consent /v1/trustlines/{id}/reopen /v1/supplier-accounts/batch",
+         /v1/trustlines/{id}/close /v1/trustlines/{id}/consent /v1/trustlines/{id}/reopen /v1/supplier-accounts/batch \
+         /v1/connector/run",
     ),
     (
         Role::Owner,
@@ -42,12 +43,12 @@ const ROUTES: [(Role, Method, &str); 11] = [
         "/v1/clearing /v1/logins/{name}/role /v1/profile /v1/source /v1/trustlines/{id}/address \
          /v1/trustlines/{id}/block /v1/trustlines/{id}/limits /v1/trustlines/{id}/set-off \
          /v1/trustlines/{id}/signing-key /v1/trustlines/{id}/write-off /v1/bank-details \
-         /v1/notifications /v1/trustlines/{id}/bank-details",
+         /v1/connector /v1/notifications /v1/trustlines/{id}/bank-details",
     ),
     (
         Role::Owner,
         Method::DELETE,
-        "/v1/invitations/{id} /v1/logins/{name} /v1/notifications/{kind} \
+        "/v1/connector /v1/invitations/{id} /v1/logins/{name} /v1/notifications/{kind} \
          /v1/trustlines/{id}/block /v1/trustlines/{id}/write-off",
     ),
 ];

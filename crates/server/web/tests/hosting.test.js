@@ -70,6 +70,8 @@ test("takes an invited firm from a hosted firm's link to its own origin and a tr
   await setUpFirm(page, "Mill AG");
   const millStorage = await page.evaluate(() => Object.values({ ...localStorage, ...sessionStorage }));
   const { invitation } = runCommand("invite", "--granted-limit=500", "--json", "--data-directory", mill.data_directory);
+  const connector = ["connector", "directory", directory, "--layout=xero", "--collected-customers=none"];
+  assert.throws(() => runCommand(...connector, "--data-directory", mill.data_directory), /cannot watch a directory/);
 
   // The same tab keeps the mill's session.
   await page.goto(`${mill.url}/#join=${invitation}`);

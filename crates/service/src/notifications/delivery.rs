@@ -12,10 +12,9 @@ use lettre::transport::smtp::{SUBMISSION_PORT, SUBMISSIONS_PORT};
 use lettre::{Message, SmtpTransport, Transport};
 use serde::Serialize;
 use serde_json::Value;
+use sinbrook_connectors::outbound::{OUTBOUND_TIMEOUT, OutboundPolicy};
 use sinbrook_store::local_settings::NotificationChannel;
 use ureq::http::Uri;
-
-use crate::outbound::{OUTBOUND_TIMEOUT, OutboundPolicy};
 
 /// The body of a webhook's request.
 #[derive(Serialize)]

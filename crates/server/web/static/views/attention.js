@@ -37,7 +37,9 @@ function createRow(record, kind, message, buttons) {
 function createItemButton({ kind, trustline_id }) {
   if (kind === "restored") return createRestoreButton();
   if (kind === "wrong_clock") return createDateButton();
-  if (kind === "outdated_source") return createWriteButton("Import", () => location.assign("#/import"));
+  if (kind === "outdated_source" || kind === "failed_connector") {
+    return createWriteButton("Import", () => location.assign("#/import"));
+  }
   if (kind === "changed_bank_details") return createButton("Review", () => location.assign("#/pay"));
   if (!trustline_id) return false;
   if (kind === "over_limit") return createLimitsButton(trustline_id);

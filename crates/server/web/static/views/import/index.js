@@ -5,6 +5,7 @@ import { createTabs } from "../../components/tabs.js";
 import { createPageHeading } from "../../dom.js";
 import { createAccountImport } from "./accounts.js";
 import { createBankImport } from "./bank.js";
+import { createConnectorPanel } from "./connector.js";
 import { createInvoiceImport } from "./invoices.js";
 import { createSourceCard } from "./source.js";
 
@@ -13,7 +14,7 @@ export function createImportView(tab) {
   const panels = {
     Invoices: createInvoiceImport,
     "Bank statement": createBankImport,
-    ...(isOwner() && { "Firms and limits": createAccountImport }),
+    ...(isOwner() && { "Firms and limits": createAccountImport, Connector: createConnectorPanel }),
   };
   return [
     createPageHeading("Import"),

@@ -10,12 +10,12 @@ use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver
 use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
 
 /// Bounds one HTTP request, or one step of SMTP.
-pub(crate) const OUTBOUND_TIMEOUT: Duration = Duration::from_secs(15);
+pub const OUTBOUND_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Decides which addresses a firm may connect to. Each connection uses the addresses that it has checked, so a name
 /// that changes its address in between gains nothing.
 #[derive(Clone, Debug)]
-pub(crate) struct OutboundPolicy {
+pub struct OutboundPolicy {
     /// The `host:port` under which peers reach the firm's host, if it has one.
     pub host_address: Option<String>,
 }
@@ -73,6 +73,17 @@ fn is_public(ip: IpAddr) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn hosted_firm_opens_no_connection_to_its_host() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let agent = OutboundPolicy { host_address: Some(address.to_string()) }.build_agent();
+        let error = agent.get(format!("https://{address}/")).call().unwrap_err();
+        assert!(error.to_string().contains("only public servers"), "{error}");
+        listener.set_nonblocking(true).unwrap();
+        assert_eq!(listener.accept().unwrap_err().kind(), io::ErrorKind::WouldBlock);
+    }
 
     #[test]
     fn tells_public_addresses_from_all_others() {

@@ -1,0 +1,59 @@
+//! The routes of the connector to the firm's accounting program.
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::Deserialize;
+use sinbrook_client::api::ErrorBody;
+use sinbrook_service::connector::{ConnectorRequest, ConnectorStatus};
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{ApiError, AppState, Json, JsonResult, Query, ServiceState};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct RunQuery {
+    /// Imports the open items although the last run has `needs_confirmation`.
+    #[serde(default)]
+    confirm: bool,
+}
+
+pub(super) fn build_router() -> OpenApiRouter<AppState> {
+    OpenApiRouter::new().routes(routes!(get_connector, put_connector, remove_connector)).routes(routes!(run_connector))
+}
+
+/// Get the connector and its last run
+#[utoipa::path(get, path = "/v1/connector", tag = "books", responses((status = 200, body = ConnectorStatus)))]
+async fn get_connector(State(service): ServiceState) -> Json<ConnectorStatus> {
+    Json(service.get_connector())
+}
+
+/// Connect the accounting program
+///
+/// It makes `books` the source, and runs the connector now and every 15 minutes.
+#[utoipa::path(put, path = "/v1/connector", tag = "books", request_body = ConnectorRequest, responses(
+    (status = 200, body = ConnectorStatus),
+    (status = 422, description = "The program cannot be read, and nothing is changed", body = ErrorBody)))]
+async fn put_connector(
+    State(service): ServiceState,
+    Json(request): Json<ConnectorRequest>,
+) -> JsonResult<ConnectorStatus> {
+    Ok(Json(service.set_connector(request).await?))
+}
+
+/// Remove the connector and its credentials
+#[utoipa::path(delete, path = "/v1/connector", tag = "books", responses((status = 204, description = "It is removed")))]
+async fn remove_connector(State(service): ServiceState) -> Result<StatusCode, ApiError> {
+    service.remove_connector().await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Run the connector now
+///
+/// A failed run has the status 200 too, and its `error` has the cause.
+#[utoipa::path(post, path = "/v1/connector/run", tag = "books", params(RunQuery),
+    responses((status = 200, body = ConnectorStatus)))]
+async fn run_connector(State(service): ServiceState, Query(query): Query<RunQuery>) -> JsonResult<ConnectorStatus> {
+    Ok(Json(service.run_connector(query.confirm).await?))
+}

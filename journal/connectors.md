@@ -1,0 +1,46 @@
+# Connectors
+
+## Problem
+With `books`, the owner attests S, the last booked set-off. If S is too low, set-offs are subtracted twice; if it is too high, debt returns.
+A connector must find S, and book each set-off once although Tryton has no idempotency key and either side can crash or return with an old disk.
+
+## What says that a set-off is booked
+| Option | Result |
+|---|---|
+| A log of steps on the node | Rejected. An old disk repeats them, and it misses a bookkeeper's reversal |
+| The export's number in the move | Rejected. Numbers are local, and an old disk gives one to other content |
+| The notice's number | Not enough. A notice can grow after its day, when an entry arrives late |
+| The notice's number and its last log entry, on each line | Chosen. Both follow from the log, so any disk computes the same. The lines of a reference must add up to the notice by account and invoice, which covers reversals, duplicates and edits with one rule |
+
+A reversed set-off is not booked again by itself: the bookkeeper may have replaced it by an entry without the reference. The run stops instead.
+What was read back is recorded as an export. That bounds the comparison to 90 days, and lets files continue after the connector's removal.
+
+## Exactly once without a key
+Searching before `create` leaves a window for a call that has timed out, or a second copy of the node. So the connector creates a draft, reads again, and posts
+only a draft that it saw alone. Drafts count for neither the statement nor S, and leftovers are deleted.
+
+## One state of the books
+`amount_to_pay` ignores a posted line until it is linked, and ignores unapplied payments. So open amounts are summed from the same move lines that give S,
+and a set-off's line counts for the invoice that it names before the link exists. Invoices need a second call, so all is read until two readings are equal.
+
+## The posted day P
+| Option | Result |
+|---|---|
+| Yesterday | Wrong whenever the bank is not booked daily |
+| An attested delay alone | It keeps attesting while the bookkeeper is away |
+| The last line on a bank account | Wrong. A firm books its own transfers before it sees the statement |
+| The earlier of the delay and the day before the last receipt | Chosen. A receipt is known only from a statement. It does not prove that a second bank account is booked, so the delay stays an attestation |
+
+P thus lags, and a statement closes omitted invoices only up to P. So recently paid invoices are listed with zero.
+
+## The directory
+| Option | Result |
+|---|---|
+| A manifest with S, P and checksums | Sound, but it needs a script, which could call `sinbrook import` as well |
+| A report of the clearing account beside the open items | Two files are two states, and each program lays reversals out differently |
+| Turns: no import between writing a file of set-offs and the first export of a day after its move to `booked` | Chosen. The time of the move is the modification time of `booked`, by the clock that dates the exports, so the node stores nothing |
+
+The day in the file's name makes a copied old file harmless. A cut at a row's end cannot be detected without the exporter's help.
+
+## Credentials
+Local settings go into backups and to the holders, so the settings are a private file. It has no progress, so losing it costs one new set-up.
