@@ -17,7 +17,7 @@ use sinbrook_store::local_settings::LocalSettings;
 /// How long commits accumulate before the background task applies them.
 const CATCH_UP_DELAY: Duration = Duration::from_secs(1);
 
-/// The further delay while those commits have no document. Catching up costs several times the CPU time of a lift.
+/// The further delay while those commits have only a few lifts. Catching up costs several times the CPU time of a lift.
 const LIFT_CATCH_UP_DELAY: Duration = Duration::from_secs(30);
 
 /// With more lifts than this within [`CATCH_UP_DELAY`] the node is in a clearing burst, and the background task waits.
@@ -131,15 +131,15 @@ impl ReportDatabase {
     /// Keeps any books close to the ledger, so that a read has little to apply.
     /// It sleeps while nothing is committed.
     async fn run_projection_task(self: Arc<Self>) {
-        let (mut commits, mut document_commits) = (self.engine.watch_commits(), self.engine.watch_document_commits());
+        let (mut commits, mut bookings) = (self.engine.watch_commits(), self.engine.watch_bookings());
         // The books may be behind from an earlier run.
         commits.mark_changed();
-        document_commits.mark_changed();
+        bookings.mark_changed();
         while commits.changed().await.is_ok() {
-            tokio::time::timeout(LIFT_CATCH_UP_DELAY, document_commits.changed()).await.ok();
+            tokio::time::timeout(LIFT_CATCH_UP_DELAY, bookings.changed()).await.ok();
             self.wait_until_burst_ends().await;
             commits.mark_unchanged();
-            document_commits.mark_unchanged();
+            bookings.mark_unchanged();
             let books = self.clone();
             let catch_up = move || books.catch_up(&Reader::open(&books.data_directory)?).map(drop);
             if self.projection.has_file()

@@ -9,10 +9,10 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
-use sinbrook_protocol::identity::{Authenticator, LiftId, Secret};
+use sinbrook_protocol::identity::{Authenticator, Secret};
 use sinbrook_protocol::ledger::{
-    Document, DocumentBody, Entry, EntryRules, Operation, Origin, Outcome, Settle, Side, SignedHead, TrustlineState,
-    Verdict,
+    Document, DocumentBody, Entry, EntryRules, Head, Operation, Origin, Outcome, Settle, Side, SignedHead,
+    TrustlineState, Verdict,
 };
 use sinbrook_protocol::storage::{StorageReader, StoredEntry, TrustlineRecord, Write, WriteBatch};
 use sinbrook_protocol::{Amount, Digest, LinkId, PublicKey, Signature, Time, TrustlineId};
@@ -69,13 +69,17 @@ fn run_worker(directory: &Path, link_count: u32, entry_count: u32, commit_count:
         for index in commit_index * entry_count..(commit_index + 1) * entry_count {
             let hash = Digest::compute(&[&index.to_le_bytes()]);
             let link = LinkId(u32::from_le_bytes(hash.0[..4].try_into()?) % link_count);
-            let operation =
-                if entry_count == 1 { create_settle(&mut writes) } else { create_invoice(index, link, &*archive) };
+            let operation = if entry_count == 1 {
+                create_settle(Secret(hash.0), &mut writes)
+            } else {
+                create_invoice(index, link, &*archive)
+            };
             let record = &mut records[link.get_index()];
             let entry =
                 Entry { booked_at: Time(1 << 50), origin: Origin::Sequencer, rules: EntryRules::VERSION_4, operation };
             record.state.head = record.state.head.chain_entry(&entry);
-            let (sequence, sequencer_signature) = (record.state.head.entry_count, Some(Signature([1; 64])));
+            let Head { entry_count: sequence, hash } = record.state.head;
+            let sequencer_signature = Some(Signature([1; 64]));
             let stored = StoredEntry { sequence, hash, entry, is_held: false, sequencer_signature };
             writes.extend([Write::Entry(link, Box::new(stored)), Write::Trustline(link, Box::new(record.clone()))]);
         }
@@ -94,8 +98,8 @@ fn create_record() -> TrustlineRecord {
 }
 
 /// Also deletes a lift record. Only the core can build one to insert.
-fn create_settle(writes: &mut Vec<Write>) -> Operation {
-    let (lift_id, secret) = (LiftId([1; 32]), Secret([1; 32]));
+fn create_settle(secret: Secret, writes: &mut Vec<Write>) -> Operation {
+    let lift_id = secret.get_lift_id();
     writes.push(Write::Lift(lift_id, None));
     let (outcome, follower_verdict) = (Outcome::Committed(secret), Verdict::Commit(secret));
     Operation::Settle(Settle { lift_id, outcome, follower_verdict, consent: Authenticator([1; 16]) })

@@ -144,9 +144,9 @@ impl EngineHandle {
         self.commit_signals.all.subscribe()
     }
 
-    /// Returns a receiver that changes after each commit that enters a document into a log.
-    pub fn watch_document_commits(&self) -> watch::Receiver<()> {
-        self.commit_signals.documents.subscribe()
+    /// Returns a receiver that changes after each commit that the books should follow soon.
+    pub fn watch_bookings(&self) -> watch::Receiver<()> {
+        self.commit_signals.bookings.subscribe()
     }
 
     /// Returns the protocol clock.

@@ -258,7 +258,7 @@ impl Engine {
             command(self);
         }
         if self.node.is_catching_up() {
-            let synced_count = self.links.prioritize_readable(|link| self.node.get_trustline(link).is_synced);
+            let synced_count = self.links.prioritize_readable(|link| self.node.is_synced(link));
             self.read_links(synced_count.min(MAX_LINKS_PER_READ));
         }
         let is_pipelined = self.requests.get_document_count() > PIPELINE_LINK_COUNT && !was_paused;

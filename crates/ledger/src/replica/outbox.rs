@@ -100,7 +100,7 @@ impl Outbox {
         kind: DocumentKind,
         number: &str,
     ) -> impl Iterator<Item = (u64, &PendingDocument)> + use<'_> {
-        let identity = kind.get_identity(number);
+        let identity = if self.identities.is_empty() { String::new() } else { kind.get_identity(number) };
         let identities = self.identities.range((kind, identity.clone(), 0)..=(kind, identity, u64::MAX));
         identities.map(|&(.., position)| (position, &self.documents[&position]))
     }

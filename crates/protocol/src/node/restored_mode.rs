@@ -25,6 +25,11 @@ impl Node {
             && self.effects.get_write_count() >= MAX_CATCH_UP_WRITES
     }
 
+    /// Returns whether the current connection of `link` has found both logs equal.
+    pub fn is_synced(&self, link: LinkId) -> bool {
+        self.links[link.get_index()].replica.is_synced()
+    }
+
     /// Returns the wall clock at which the node has last entered restored mode.
     pub fn get_restored_at(&self) -> Option<Time> {
         Some(self.restored_mode.restored_at).filter(|time| *time != Time::default())

@@ -60,10 +60,13 @@ impl Block {
         Self { key: get_entry_key(link, first.sequence), content, ends: Vec::new() }
     }
 
-    /// Decodes a row whose first columns are `key` and `block`.
-    fn from_row(row: &Row<'_>) -> Result<Self, StoreError> {
+    /// Decodes a row whose first columns are `key` and `block`. A block that ends before `sequence` yields no entries.
+    fn from_row(row: &Row<'_>, sequence: u64) -> Result<Self, StoreError> {
         let key = row.get(0)?;
         let mut block = Self { key, content: decode_block(key, get_blob(row, 1)?)?, ends: Vec::new() };
+        if block.get_first_sequence() + block.content.entries.len() as u64 <= sequence {
+            block.content.entries.clear();
+        }
         let Content { first_hash, ref entries, .. } = block.content;
         let (mut ends, mut base) = (Vec::<(Digest, _)>::with_capacity(entries.len()), Base::default());
         for index in 0..entries.len() {
@@ -153,7 +156,7 @@ impl Block {
 fn find_block(connection: &Connection, link: LinkId, sequence: u64) -> Result<Option<Block>, StoreError> {
     let sql = "SELECT * FROM entry_blocks WHERE key BETWEEN ? AND ? ORDER BY key DESC LIMIT 1";
     let keys = [0, sequence].map(|sequence| get_entry_key(link, sequence));
-    connection.prepare_cached(sql)?.query_and_then(keys, Block::from_row)?.next().transpose()
+    connection.prepare_cached(sql)?.query_and_then(keys, |row| Block::from_row(row, 0))?.next().transpose()
 }
 
 /// Adds `entries` to the end of the log of `link`.
@@ -199,8 +202,10 @@ pub(super) fn read_entries(
                AND key >= ifnull((SELECT max(key) FROM entry_blocks WHERE key BETWEEN ?1 AND ?2), ?2) ORDER BY key";
     let (first, last) = sequences.into_inner();
     let (mut statement, mut entries) = (connection.prepare_cached(sql)?, Vec::new());
-    let mut blocks =
-        statement.query_and_then([0, first, last].map(|sequence| get_entry_key(link, sequence)), Block::from_row)?;
+    let mut blocks = statement
+        .query_and_then([0, first, last].map(|sequence| get_entry_key(link, sequence)), |row| {
+            Block::from_row(row, first)
+        })?;
     while entries.len() < limit
         && let Some(block) = blocks.next().transpose()?
     {
@@ -237,7 +242,7 @@ impl BlockCache {
         let (key, bytes): (i64, _) = (row.get(0)?, get_blob(row, 1)?);
         let (_, block) = match &mut self.0 {
             Some(cached) if (cached.1.key, &cached.0[..]) == (key, bytes) => cached,
-            cached => cached.insert((bytes.to_vec(), Block::from_row(row)?)),
+            cached => cached.insert((bytes.to_vec(), Block::from_row(row, 0)?)),
         };
         block.decode_entry(row.get::<_, i64>(2)? as u64)
     }

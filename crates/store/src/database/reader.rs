@@ -250,15 +250,17 @@ impl Reader {
     }
 
     fn query_trustlines(&self, overlay: &Overlay) -> Result<Vec<TrustlineRecord>, StoreError> {
-        let decode_trustline = |row: &Row<'_>| Ok((LinkId(row.get(0)?), decode_record(row, 1)?));
-        let mut records = BTreeMap::from_iter(self.query_rows("SELECT * FROM trustlines", [], decode_trustline)?);
-        records.extend(overlay.trustlines.clone());
-        match records.last_key_value() {
-            Some((link, _)) if link.get_index() >= records.len() => {
-                Err(StoreError::Corrupt(format!("a trustline before link {} is missing", link.0)))
+        let (mut statement, mut records) = (self.connection.prepare_cached("SELECT * FROM trustlines")?, Vec::new());
+        let stored = statement.query_and_then([], |row| Ok((LinkId(row.get(0)?), decode_record(row, 1)?)))?;
+        let logged = overlay.trustlines.iter().map(|(link, record)| Ok((*link, TrustlineRecord::clone(record))));
+        for row in stored.chain(logged) {
+            match row.map_err(|error: StoreError| error)? {
+                (link, record) if link.get_index() < records.len() => records[link.get_index()] = record,
+                (link, record) if link.get_index() == records.len() => records.push(record),
+                (link, _) => return Err(StoreError::Corrupt(format!("a trustline before link {} is missing", link.0))),
             }
-            _ => Ok(records.into_values().map(|record| *record).collect()),
         }
+        Ok(records)
     }
 
     fn query_trustline(&self, overlay: &Overlay, link: LinkId) -> Result<Option<TrustlineRecord>, StoreError> {
