@@ -1,6 +1,8 @@
-//! The stored form of a block: compressed bytes with a checksum, which fill at most one page.
+//! The stored form of a block: compressed bytes with a checksum, which fill whole pages.
 //!
 //! A block is a CRC-32, the length of its content, and that content in LZ4. `journal/entry-blocks.md` has the measurements.
+
+use std::ops::RangeInclusive;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -9,8 +11,10 @@ use sinbrook_protocol::wire;
 use super::StoreError;
 use super::schema::{PAGE_BYTES, decode_bytes};
 
-/// SQLite moves a part of a longer row to an overflow page: it needs 35 bytes of a page, and the row's header 4.
-const MAX_BLOCK_BYTES: usize = PAGE_BYTES as usize - 39;
+/// The largest block within one page. SQLite needs 35 bytes of that, and the row's header 4.
+pub(super) const SMALL_BLOCK_BYTES: usize = PAGE_BYTES as usize - 39;
+/// The same with two overflow pages.
+pub(super) const LARGE_BLOCK_BYTES: usize = SMALL_BLOCK_BYTES + 2 * (PAGE_BYTES as usize - 4);
 
 /// One byte of LZ4 expands to at most this many.
 const MAX_COMPRESSION_RATIO: usize = 255;
@@ -33,20 +37,20 @@ pub(super) fn decode_block<T: DeserializeOwned>(key: i64, block: &[u8]) -> Resul
     decode_bytes(&decompress().ok_or_else(build_error)?)
 }
 
-/// Returns the highest count up to `max_count` that it finds for which `encode_prefix` fits a page, with that block.
-/// The block of `min_count` may have any size.
+/// Returns about the highest of `counts` for which `encode_prefix` has at most `max_bytes`, with that block. The block of
+/// the lowest may have any size.
 pub(super) fn fill_block(
-    min_count: usize,
-    max_count: usize,
+    counts: RangeInclusive<usize>,
+    max_bytes: usize,
     mut encode_prefix: impl FnMut(usize) -> Vec<u8>,
 ) -> (usize, Vec<u8>) {
-    let mut count = max_count;
+    let (min_count, mut count) = counts.into_inner();
     loop {
         let block = encode_prefix(count);
-        if block.len() <= MAX_BLOCK_BYTES || count == min_count {
+        if block.len() <= max_bytes || count == min_count {
             return (count, block);
         }
-        count = (count * MAX_BLOCK_BYTES).div_ceil(block.len()).clamp(min_count, count - 1);
+        count = (count * max_bytes).div_ceil(block.len()).clamp(min_count, count - 1);
     }
 }
 

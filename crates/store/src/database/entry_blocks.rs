@@ -1,6 +1,7 @@
 //! The table of entries. Each row is a block of consecutive entries of one trustline, under the key of the first.
 //!
-//! A block has only the hash of its first entry, and computes the others. An append rewrites the log's last block.
+//! A block has only the hash of its first entry, and computes the others. An append rewrites the log's last block,
+//! which has at most one page. Once several such blocks are full, they are merged into a large one.
 
 use std::ops::RangeInclusive;
 
@@ -9,15 +10,17 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::ledger::{MAX_BATCH_ENTRIES, Signature};
 use sinbrook_protocol::storage::StoredEntry;
 use sinbrook_protocol::{Digest, LinkId, wire};
-use sinbrook_sqlite::sql::execute_statement;
+use sinbrook_sqlite::sql::{execute_statement, query_rows};
 
 use super::StoreError;
-use super::blocks::{decode_block, encode_block, fill_block};
+use super::blocks::{LARGE_BLOCK_BYTES, SMALL_BLOCK_BYTES, decode_block, encode_block, fill_block};
 use super::packed_entry::{Base, PackedEntry, pack_entry, unpack_entry};
 use super::schema::{MAX_SEQUENCE, decode_bytes, get_blob, get_entry_key};
 
 /// It bounds the hashes that the read of one entry computes.
 const MAX_BLOCK_ENTRIES: usize = 64;
+/// This many small blocks fill a large one.
+const MERGED_BLOCK_COUNT: usize = 4;
 const STREAM_CHUNK_ENTRIES: usize = 512;
 
 /// What a block stores. An index counts from the block's first entry.
@@ -138,10 +141,11 @@ impl Block {
         self.ends.push((stored.hash, base));
     }
 
-    /// Adds as many of `entries` as fit, and returns that number with the stored form of the block.
-    fn add_entries(&mut self, entries: &[EncodedEntry<'_>]) -> (usize, Vec<u8>) {
+    /// Adds as many of `entries` as fit into `max_bytes`, and returns that number with the stored form of the block.
+    fn add_entries(&mut self, entries: &[EncodedEntry<'_>], max_bytes: usize) -> (usize, Vec<u8>) {
         let (original, old_count) = (self.clone(), self.ends.len());
-        let (count, bytes) = fill_block(old_count.max(1), old_count + self.count_successors(entries), |count| {
+        let counts = old_count.max(1)..=old_count + self.count_successors(entries);
+        let (count, bytes) = fill_block(counts, max_bytes, |count| {
             if self.ends.len() > old_count {
                 self.clone_from(&original);
             }
@@ -161,34 +165,80 @@ fn find_block(connection: &Connection, link: LinkId, sequence: u64) -> Result<Op
 
 /// Adds `entries` to the end of the log of `link`.
 pub(super) fn append_entries(connection: &Connection, link: LinkId, entries: &[StoredEntry]) -> Result<(), StoreError> {
-    let encoded =
-        Vec::from_iter(entries.iter().map(|stored| EncodedEntry { stored, bytes: wire::encode(&stored.entry) }));
-    let (mut last_block, mut entries) = (find_block(connection, link, MAX_SEQUENCE)?, &encoded[..]);
-    if let Some(block) = &mut last_block
-        && let (count @ 1.., bytes) = block.add_entries(entries)
-    {
-        execute_statement(connection, "UPDATE entry_blocks SET block = ? WHERE key = ?", params![bytes, block.key])?;
-        entries = &entries[count..];
+    let (encoded, mut last_block) = (encode_entries(entries), find_block(connection, link, MAX_SEQUENCE)?);
+    let Some(block) = last_block.as_mut().filter(|_| !entries.is_empty()) else {
+        return insert_blocks(connection, link, None, &encoded);
+    };
+    if block.get_end_sequence() > entries[0].sequence {
+        return Err(StoreError::Corrupt(format!("link {} has entry {} already", link.0, entries[0].sequence)));
     }
+    let (count, bytes) = block.add_entries(&encoded, SMALL_BLOCK_BYTES);
+    if count < entries.len()
+        && let Some(first_sequence) = find_merge_start(connection, link, block.get_end_sequence())?
+    {
+        let old_entries = take_entries(connection, link, first_sequence..=MAX_SEQUENCE)?;
+        let encoded = Vec::from_iter(encode_entries(&old_entries).into_iter().chain(encoded));
+        return insert_blocks(connection, link, find_block(connection, link, MAX_SEQUENCE)?, &encoded);
+    }
+    if count > 0 {
+        execute_statement(connection, "UPDATE entry_blocks SET block = ? WHERE key = ?", params![bytes, block.key])?;
+    }
+    insert_blocks(connection, link, last_block, &encoded[count..])
+}
+
+fn encode_entries(entries: &[StoredEntry]) -> Vec<EncodedEntry<'_>> {
+    entries.iter().map(|stored| EncodedEntry { stored, bytes: wire::encode(&stored.entry) }).collect()
+}
+
+/// Returns the first sequence number of the last blocks of `link`, which end before `end_sequence`, if they can be merged.
+fn find_merge_start(connection: &Connection, link: LinkId, end_sequence: u64) -> rusqlite::Result<Option<u64>> {
+    let sql = "SELECT key, length(block) FROM entry_blocks WHERE key BETWEEN ? AND ? ORDER BY key DESC LIMIT ?";
+    let parameters = [get_entry_key(link, 0), get_entry_key(link, MAX_SEQUENCE), MERGED_BLOCK_COUNT as i64];
+    let blocks: Vec<(i64, u32)> = query_rows(connection, sql, parameters, |row| row.try_into())?;
+    let first_sequence = blocks.get(MERGED_BLOCK_COUNT - 1).map(|(key, _)| *key as u64 & MAX_SEQUENCE);
+    let sizes = blocks.iter().map(|(_, byte_count)| *byte_count as usize);
+    let fill_large_block = sizes.clone().max() <= Some(SMALL_BLOCK_BYTES) && sizes.sum::<usize>() > LARGE_BLOCK_BYTES;
+    // Short entries reach the limit of their number within about one page.
+    Ok(first_sequence.filter(|first| fill_large_block && end_sequence - first < 2 * MAX_BLOCK_ENTRIES as u64))
+}
+
+/// Stores `entries` in new blocks after `last_block`. Those that would not fill a large block get small ones.
+fn insert_blocks(
+    connection: &Connection,
+    link: LinkId,
+    mut last_block: Option<Block>,
+    mut entries: &[EncodedEntry<'_>],
+) -> Result<(), StoreError> {
+    let mut max_bytes = LARGE_BLOCK_BYTES;
     while let [EncodedEntry { stored, .. }, ..] = entries {
-        if last_block.as_ref().is_some_and(|block| block.get_end_sequence() > stored.sequence) {
-            return Err(StoreError::Corrupt(format!("link {} has entry {} already", link.0, stored.sequence)));
+        let mut block = Block::new(link, stored, last_block.as_ref());
+        let (count, bytes) = block.add_entries(entries, max_bytes);
+        if count == entries.len() && count > 1 && bytes.len() > SMALL_BLOCK_BYTES {
+            max_bytes = SMALL_BLOCK_BYTES;
+            continue;
         }
-        let block = last_block.insert(Block::new(link, stored, last_block.as_ref()));
-        let (count, bytes) = block.add_entries(entries);
         execute_statement(connection, "INSERT INTO entry_blocks VALUES (?, ?)", params![block.key, bytes])?;
-        entries = &entries[count..];
+        (last_block, entries) = (Some(block), &entries[count..]);
     }
     Ok(())
+}
+
+/// Returns the entries with `sequences`, the first of which starts a block, and deletes the log from there on.
+fn take_entries(
+    connection: &Connection,
+    link: LinkId,
+    sequences: RangeInclusive<u64>,
+) -> Result<Vec<StoredEntry>, StoreError> {
+    let keys = [*sequences.start(), MAX_SEQUENCE].map(|sequence| get_entry_key(link, sequence));
+    let entries = read_entries(connection, link, sequences, usize::MAX)?;
+    execute_statement(connection, "DELETE FROM entry_blocks WHERE key BETWEEN ? AND ?", keys)?;
+    Ok(entries)
 }
 
 /// Deletes the entries of `link` after the first `entry_count`.
 pub(super) fn truncate_log(connection: &Connection, link: LinkId, entry_count: u64) -> Result<(), StoreError> {
     let first_sequence = find_block(connection, link, entry_count)?.map_or(1, |block| block.get_first_sequence());
-    let kept_entries = read_entries(connection, link, first_sequence..=entry_count, usize::MAX)?;
-    let keys = [first_sequence, MAX_SEQUENCE].map(|sequence| get_entry_key(link, sequence));
-    execute_statement(connection, "DELETE FROM entry_blocks WHERE key BETWEEN ? AND ?", keys)?;
-    append_entries(connection, link, &kept_entries)
+    append_entries(connection, link, &take_entries(connection, link, first_sequence..=entry_count)?)
 }
 
 /// Returns up to `limit` entries of `link` with `sequences`.

@@ -8,7 +8,7 @@ use sinbrook_protocol::storage::Record;
 use sinbrook_sqlite::sql::execute_statement;
 
 use super::StoreError;
-use super::blocks::{decode_block, encode_block, fill_block};
+use super::blocks::{SMALL_BLOCK_BYTES, decode_block, encode_block, fill_block};
 use super::schema::get_blob;
 
 /// The starts of the keys of these records. They are written only by [`Write::Record`](sinbrook_protocol::storage::Write).
@@ -62,7 +62,8 @@ fn write_blocks(
     let mut index = 0;
     while index < records.len() {
         let encode_prefix = |count| encode_block(0, &records[index..index + count]);
-        let (mut count, mut block) = fill_block(1, MAX_BLOCK_RECORDS.min(records.len() - index), encode_prefix);
+        let (mut count, mut block) =
+            fill_block(1..=MAX_BLOCK_RECORDS.min(records.len() - index), SMALL_BLOCK_BYTES, encode_prefix);
         if count < records.len() && (index + 1..index + count).contains(&split_index) {
             (count, block) = (split_index - index, encode_prefix(split_index - index));
         }

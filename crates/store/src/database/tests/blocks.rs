@@ -134,7 +134,7 @@ proptest! {
 }
 
 #[test]
-fn lift_hop_takes_under_135_bytes_at_a_follower() {
+fn lift_hop_takes_under_120_bytes_at_a_follower() {
     let (directory, mut log) = (tempdir().unwrap(), Vec::new());
     let mut store = Store::open(directory.path()).unwrap();
     for sequence in 1..=2_000 {
@@ -144,7 +144,7 @@ fn lift_hop_takes_under_135_bytes_at_a_follower() {
     drop(store);
     check_log(&Reader::open(directory.path()).unwrap(), &log);
     let byte_count = measure_table(directory.path(), "entry_blocks");
-    assert!(byte_count < 135 * 1_000, "{byte_count}");
+    assert!(byte_count < 120 * 1_000, "{byte_count}");
 }
 
 #[test]
