@@ -147,6 +147,27 @@ fn restore_is_complete_or_repeatable_after_a_fault_at_any_write() {
 }
 
 #[test]
+fn conversion_of_format_7_loses_nothing_after_a_fault() {
+    let archive = crate::format::extract_archive(7);
+    let mut node = crate::format::load_node(&archive, "cafe");
+    let (faults, files) = (DiskFaults::install(&mut node), read_files(&node));
+    let read_ledger = || {
+        let reader = Store::open(&node.data_directory).unwrap().open_reader().unwrap();
+        let entries = reader.read_entry_ranges([0, 1].map(|link| (sinbrook_protocol::LinkId(link), 1..=100))).unwrap();
+        (entries, reader.read_lifts().unwrap(), reader.read_prefix("local/audit/").unwrap())
+    };
+    let expected = read_ledger();
+    assert!(expected.0.len() > 6 && !expected.1.is_empty() && !expected.2.is_empty());
+    DiskFaults::test_each_fault(|action, index| {
+        reset_directory(&node, &files);
+        let convert = || is_successful(&node, &["replace-key", "--yes"]);
+        let (_, is_hit) = faults.inject_fault(action, 11 * index, "ledger.sqlite", convert);
+        assert!(read_ledger() == expected, "{action} {index}");
+        is_hit
+    });
+}
+
+#[test]
 fn new_key_never_has_old_secrets_after_a_fault_at_any_write() {
     let mut node = TestNode::launch("Mill");
     create_invitation(&node, &[]);
