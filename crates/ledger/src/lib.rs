@@ -51,7 +51,7 @@ pub use party::{
 };
 pub use replica::{
     ALREADY_OPENED_CAUSE, BackdatedInvoices, ClockProof, Clocks, KeyPolicy, MAX_BATCH_ENTRIES, PendingView, Precedence,
-    RefusedProposal, Replica, SET_OFF_VERSION, Violation, WaitReason, WithdrawError,
+    RefusedProposal, Replica, SET_OFF_VERSION, Urgency, Violation, WaitReason, WithdrawError,
 };
 pub use reservation::{Direction, MAX_HOP_COUNT, Outcome, Reserve, ReserveV1, RouteToken, Settle, Verdict};
 pub use side::{Side, Sides};

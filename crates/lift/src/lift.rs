@@ -14,12 +14,16 @@ pub(crate) struct Lift {
     pub record: LiftRecord,
     /// When this run took part in reserving the lift. It is `None` for a recovered lift.
     pub reserved_at: Option<Time>,
+    /// When this run reached the verdict.
+    pub decided_at: Option<Time>,
     /// The booking time of the downstream reservation, once a sync has shown it as open.
     pub booked_at: Option<Time>,
     /// When this run last updated the age in `record`.
     pub age_updated_at: Option<Time>,
     /// The token of the downstream offer that this run made.
     pub token: Option<RouteToken>,
+    /// This node has appended that offer, and the neighbour gets it before any later signal on the connection.
+    pub is_offer_sent: bool,
     /// Only the initiator has it, and only in the run that drew it.
     pub secret: Option<Secret>,
     /// The lift is recovered, but this run was up when its upstream trustline lacked it. Only a copy can have forwarded it.
@@ -55,9 +59,11 @@ impl Lift {
         Self {
             record,
             reserved_at: None,
+            decided_at: None,
             booked_at: None,
             age_updated_at: None,
             token: None,
+            is_offer_sent: false,
             secret: None,
             is_new_in_this_run: false,
             may_lack_downstream: false,

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use sinbrook_ledger::{Outcome, Time};
 
 use crate::age::MAX_COUNTED_ABSENCE;
@@ -14,17 +13,6 @@ use crate::{Direction, RECOVERY_PERIOD};
 
 /// A commit needs no checkpoint for this long, which is short enough not to be taken for an uncounted absence.
 const COMMIT_CHECKPOINT_DELAY: Duration = Duration::from_hours(2 * 24);
-
-/// What grades a node's verdict.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Reachability {
-    /// The age of the lift when the node reached its verdict.
-    pub verdict_age: Duration,
-    /// Within the recovery period, the node had a quorum and a commit that was older than any counted absence.
-    pub is_commit_confirmed: bool,
-    /// The node had neither a quorum nor that neighbour when a commit from it ceased to count. Indexed by [`Direction`].
-    pub was_cut_off: [bool; 2],
-}
 
 impl Lift {
     /// Records the node's connectivity after the age has advanced from `previous_age`.

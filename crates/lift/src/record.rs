@@ -7,7 +7,6 @@ use sinbrook_ledger::{Amount, LiftId, LinkId, Outcome, Secret, Time, TrustlineId
 
 use crate::Schedule;
 use crate::age::Age;
-use crate::reachability::Reachability;
 
 /// One of a node's two edges on a loop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +44,17 @@ pub(crate) enum EdgeStage {
     Reserved,
     /// Both ends have the `settle` entry.
     Settled { reserve_sequence: u64, settle_sequence: u64, outcome: Outcome },
+}
+
+/// What grades a node's verdict.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reachability {
+    /// The age of the lift when the node reached its verdict.
+    pub verdict_age: Duration,
+    /// Within the recovery period, the node had a quorum and a commit that was older than any counted absence.
+    pub is_commit_confirmed: bool,
+    /// The node had neither a quorum nor that neighbour when a commit from it ceased to count. Indexed by [`Direction`].
+    pub was_cut_off: [bool; 2],
 }
 
 /// An unfinished lift on disk. A store treats it as an opaque serializable value.

@@ -249,7 +249,7 @@ impl Lift {
         matches!(self.get_peer_signal(direction), Some(Signal::Decided(verdict, _)) if verdict.get_secret().is_none())
     }
 
-    fn get_peer_commit(&self, direction: Direction) -> Option<Secret> {
+    pub fn get_peer_commit(&self, direction: Direction) -> Option<Secret> {
         self.get_peer_signal(direction).filter(|signal| matches!(signal, Signal::Decided(..)))?.get_secret()
     }
 

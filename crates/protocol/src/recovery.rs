@@ -15,7 +15,8 @@ use serde_bytes::ByteBuf;
 use crate::ledger::encoding::deserialize_bounded;
 use crate::ledger::{Entry, Head, SignedHead};
 use crate::storage::{OutboxRecord, Record};
-use crate::{Digest, PublicKey, Signature, Signer, Time, wire};
+use crate::{Digest, PublicKey, Signature, Signer, Time};
+use sinbrook_ledger::encoding;
 
 /// The most holders of one record.
 pub const MAX_HOLDER_COUNT: usize = 3;
@@ -197,7 +198,7 @@ impl RecoveryKey {
 
     /// Encrypts `value` for `context`. The nonce is a keyed hash of both, so no rollback can reuse it for other content.
     pub(crate) fn seal(&self, context: &[u8], value: &impl Serialize) -> ByteBuf {
-        let plaintext = wire::encode(value);
+        let plaintext = encoding::encode(value);
         let digest = Digest::compute(&[b"nonce", &self.0, &Digest::compute(&[context]).0, &plaintext]);
         let nonce: [u8; NONCE_BYTES] = std::array::from_fn(|index| digest.0[index]);
         let ciphertext = self.build_cipher().encrypt(&nonce.into(), Payload { msg: &plaintext, aad: context });
@@ -208,7 +209,7 @@ impl RecoveryKey {
     pub(crate) fn open<T: DeserializeOwned>(&self, context: &[u8], bytes: &[u8]) -> Option<T> {
         let (nonce, ciphertext) = bytes.split_first_chunk::<NONCE_BYTES>()?;
         let plaintext = self.build_cipher().decrypt(&XNonce::from(*nonce), Payload { msg: ciphertext, aad: context });
-        wire::decode(&plaintext.ok()?).ok()
+        encoding::decode(&plaintext.ok()?).ok()
     }
 
     /// Decrypts a locator that a partner has returned.

@@ -131,6 +131,7 @@ impl Replica {
                 self.take_proposal(nonce);
             }
             debts_effect.into_iter().for_each(|effect| effects.emit(effect));
+            self.defer_acknowledgement(&stored.entry, applied);
             self.handle_confirmed(&stored, applied, clocks, effects);
             effects.write_entry(link, stored);
         }

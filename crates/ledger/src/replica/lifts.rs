@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use super::follower::Proposal;
 use super::restriction::Restriction;
-use super::{Clocks, Replica};
+use super::{Clocks, Replica, WINDOW_ENTRIES};
 use crate::{
     Amount, Applied, Debts, Direction, Effects, Entry, LedgerEffect, LiftId, Operation, Outcome, Reservation,
-    ReservationStage, Reserve, Settle, Side, Time,
+    ReservationStage, Reserve, Side, Time,
 };
 
 impl Replica {
@@ -86,21 +86,25 @@ impl Replica {
     }
 
     /// Proposes a reservation on a synced trustline, as its upstream end. [`LedgerEffect::Reserved`] or
-    /// [`LedgerEffect::ReserveRefused`] follows, unless the connection ends first.
-    pub fn offer_reserve(&mut self, reserve: Reserve, clocks: Clocks, effects: &mut dyn Effects) {
+    /// [`LedgerEffect::ReserveRefused`] follows, unless the connection ends first. Returns whether the peer gets the entry
+    /// before any message that waits for its write.
+    pub fn offer_reserve(&mut self, reserve: Reserve, clocks: Clocks, effects: &mut dyn Effects) -> bool {
         let operation = Operation::Reserve(reserve);
         if self.side == Side::Follower && self.allows_reserve(&reserve, clocks) {
             self.send_proposal(operation, Proposal::Reserve(reserve.lift_id), effects);
         } else if self.side == Side::Follower || self.append_own_entry(operation, clocks, effects).is_err() {
             effects.emit(LedgerEffect::ReserveRefused(self.connection.link, reserve.lift_id));
+        } else {
+            return self.tail.len() <= WINDOW_ENTRIES;
         }
+        false
     }
 
-    /// Appends `settle` on a synced trustline. It does nothing if the reservation is only in the tail, or has ended.
-    pub fn settle_reservation(&mut self, settle: Settle, clocks: Clocks, effects: &mut dyn Effects) {
-        if self.record.state.find_reservation(settle.lift_id).is_some() {
-            let _already_settled = self.append_own_entry(Operation::Settle(settle), clocks, effects);
-        }
+    /// Returns the open reservation of `lift_id` that this sequencer may settle: a confirmed one, or its own.
+    pub fn find_unsettled_reservation(&self, lift_id: LiftId) -> Option<&Reservation> {
+        self.get_latest_state().find_reservation(lift_id).filter(|reservation| {
+            reservation.sequence <= self.record.state.head.entry_count || reservation.get_upstream() == self.side
+        })
     }
 
     /// As the sequencer of a synced trustline, appends an [`Operation::Unlock`] if it is valid and the peer can read it.

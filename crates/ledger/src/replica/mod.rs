@@ -10,6 +10,7 @@ mod append;
 mod backdating;
 mod clock;
 mod defaults;
+mod deferral;
 mod documents;
 mod follower;
 mod history;
@@ -42,6 +43,8 @@ use crate::{
 pub use backdating::BackdatedInvoices;
 pub use clock::ClockProof;
 pub use defaults::ALREADY_OPENED_CAUSE;
+use deferral::Deferral;
+pub use deferral::Urgency;
 use follower::Proposal;
 pub use keys::KeyPolicy;
 use outbox::Outbox;
@@ -179,6 +182,7 @@ pub struct Replica {
     peer_refusals: Box<[RefusedProposal]>,
     precedence: PrecedenceExchange,
     set_off_retry: Option<SetOffRetry>,
+    deferral: Deferral,
 }
 
 impl Replica {
@@ -220,6 +224,7 @@ impl Replica {
             peer_refusals: Box::default(),
             precedence: PrecedenceExchange::default(),
             set_off_retry: None,
+            deferral: Deferral::default(),
             record,
         };
         if replica.side == Side::Sequencer {
@@ -293,6 +298,8 @@ impl Replica {
 
     /// Ends the connection, and answers the waiting submissions as queued.
     pub fn handle_disconnected(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
+        // Both ends repeat their verdicts. Without a connection, nothing would bound the booking time of a `settle` entry.
+        self.deferral = Deferral::default();
         self.connection.generation = self.connection.generation.wrapping_add(1);
         self.has_interrupted_catch_up = !self.is_synced();
         self.phase = Phase::Disconnected;
@@ -386,7 +393,7 @@ impl Replica {
     /// Records that this end's log is durable up to `head`. Returns whether [`Self::announce_head`] must follow.
     pub fn set_durable_head(&mut self, head: Head) -> bool {
         let has_grown = std::mem::replace(&mut self.durable_head, head) != head;
-        has_grown && matches!(self.phase, Phase::CatchingUp | Phase::Synced)
+        has_grown && matches!(self.phase, Phase::CatchingUp | Phase::Synced) && !self.defers_acknowledgements()
     }
 
     /// Tells the peer of the durable head, which this node has signed.

@@ -100,7 +100,12 @@ impl Participant {
         if signal.get_secret().is_some_and(|secret| secret.get_lift_id() != lift_id) {
             return Err("a lift signal carries the wrong secret".into());
         }
-        if let Some((lift, direction)) = self.modify_edge(link, lift_id, EdgeStage::Reserved) {
+        // A follower may signal before it acknowledges the sequencer's reservation.
+        let is_sequencer = self.neighbours[link.get_index()].side == Side::Sequencer;
+        let offer =
+            self.table.get_active(lift_id).and_then(|lift| lift.record.find_direction(link, EdgeStage::Offered));
+        let stage = if is_sequencer && offer.is_some() { EdgeStage::Offered } else { EdgeStage::Reserved };
+        if let Some((lift, direction)) = self.modify_edge(link, lift_id, stage) {
             lift.handle_signal(direction, signal);
         } else if let Some(settle) = self.build_settle(link, lift_id, UNMATCHED_SIGNAL, Some(signal)) {
             self.outputs.push_back(LiftOutput::Settle(link, settle));

@@ -7,6 +7,7 @@ use sinbrook_ledger::{LiftId, LinkId, Outcome, Settle, Side, Time};
 use super::connections::Neighbour;
 use super::{LiftOutput, Participant};
 use crate::lift::Lift;
+use crate::record::EdgeStage;
 use crate::{Direction, Signal};
 
 /// How long a node that shuts down waits for its recent lifts. A lift is recent until this long after its reveal timeout.
@@ -72,6 +73,7 @@ impl Participant {
             false => lift.choose_verdict(now),
         };
         lift.record.reachability.verdict_age = lift.record.age.elapsed;
+        lift.decided_at = lift.record.verdict.map(|_| now);
         self.outputs.extend(lift.record.verdict.map(LiftOutput::Decided));
         let max_delay = match lift.record.verdict {
             Some(Outcome::Committed(_)) => lift.record.schedule.get_max_write_delay(),
@@ -117,9 +119,12 @@ impl Participant {
         }
     }
 
-    /// Returns the link of the open reservation in `direction`, if its trustline is synced.
+    /// Returns the link of the open reservation in `direction`, if its trustline is synced and a signal would follow its entry.
     fn get_synced_link(&self, lift: &Lift, direction: Direction) -> Option<LinkId> {
-        lift.record.get_reserved_link(direction).filter(|link| self.neighbours[link.get_index()].is_synced)
+        let is_sent = direction == Direction::Downstream && lift.is_offer_sent;
+        let edge = lift.record.get_edge(direction).filter(|edge| edge.is_open())?;
+        let is_known = is_sent || edge.stage == EdgeStage::Reserved;
+        (is_known && self.neighbours[edge.link.get_index()].is_synced).then_some(edge.link)
     }
 
     /// Returns whether the trustline in `direction` is known, and has caught up in this run.

@@ -93,6 +93,11 @@ impl Participant {
         self.outputs.push_back(LiftOutput::Offer(link, reserve));
     }
 
+    /// Takes the news that the neighbour gets the offer of `lift_id` before any later signal.
+    pub fn handle_offer_sent(&mut self, lift_id: LiftId) {
+        self.table.modify(lift_id).into_iter().for_each(|lift| lift.is_offer_sent = true);
+    }
+
     /// Takes an open reservation of a stored log at start. One without a record lacks only its acknowledgement. The
     /// previous run may have received that and forwarded the lift, so it must age although no neighbour is connected.
     pub fn load_reservation(&mut self, now: Time, link: LinkId, reservation: &Reservation) {

@@ -6,6 +6,7 @@ use sinbrook_ledger::{Amount, LiftId, LinkId, Time};
 
 use super::Participant;
 use crate::lift::Lift;
+use crate::record::EdgeStage;
 use crate::{AwaitedEdge, Direction};
 
 /// The owner is warned this long before a deadline. It is more than a weekend, so the warning falls on a working day.
@@ -64,6 +65,17 @@ impl Participant {
     /// See [`LiftRecord::find_awaited_edge`](crate::LiftRecord::find_awaited_edge).
     pub fn find_awaited_edge(&self, lift_id: LiftId) -> Option<AwaitedEdge> {
         self.table.get_active(lift_id)?.record.find_awaited_edge()
+    }
+
+    /// Returns when this run has reserved `lift_id`, and when it has reached the verdict.
+    pub fn find_decision_times(&self, lift_id: LiftId) -> Option<(Time, Time)> {
+        self.table.get_active(lift_id).and_then(|lift| lift.reserved_at.zip(lift.decided_at))
+    }
+
+    /// Returns whether the neighbour on `link` has signalled that it commits `lift_id`.
+    pub fn has_peer_committed(&self, link: LinkId, lift_id: LiftId) -> bool {
+        let find_commit = |lift: &Lift| lift.get_peer_commit(lift.record.find_direction(link, EdgeStage::Reserved)?);
+        self.table.get_active(lift_id).and_then(find_commit).is_some()
     }
 
     /// Returns the link that an undecided lift waits for: one that is not synced, or else the downstream one.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::effects::Effect;
 use super::{Node, RequestId};
 use crate::identity::LiftId;
-use crate::ledger::{Direction, Operation, Outcome, Reservation, Reserve, Side};
+use crate::ledger::{Direction, Operation, Outcome, Reservation, Reserve, Settle, Side};
 use crate::lift::{LiftOutput, LiftRequest, NextHop, ReservationStatus, Signal};
 use crate::storage::Write;
 use crate::wire::Message;
@@ -118,14 +118,12 @@ impl Node {
             match output {
                 LiftOutput::Offer(link, reserve) => {
                     let clocks = self.links[link.get_index()].get_clocks(now, self.wall_clock_offset);
-                    self.links[link.get_index()].replica.offer_reserve(reserve, clocks, &mut self.effects);
+                    if self.links[link.get_index()].replica.offer_reserve(reserve, clocks, &mut self.effects) {
+                        self.lifts.handle_offer_sent(reserve.lift_id);
+                    }
                     self.activate_link(link);
                 }
-                LiftOutput::Settle(link, settle) => {
-                    let clocks = self.links[link.get_index()].get_clocks(now, self.wall_clock_offset);
-                    self.links[link.get_index()].replica.settle_reservation(settle, clocks, &mut self.effects);
-                    self.activate_link(link);
-                }
+                LiftOutput::Settle(link, settle) => self.settle_reservation(now, link, settle),
                 LiftOutput::Unlock(link, lift_id) => {
                     let clocks = self.links[link.get_index()].get_clocks(now, self.wall_clock_offset);
                     self.links[link.get_index()].replica.unlock_reservation(lift_id, clocks, &mut self.effects);
@@ -133,7 +131,7 @@ impl Node {
                 }
                 LiftOutput::Refused(token) => self.handle_lift_refused(token),
                 LiftOutput::Sync(max_delay) => self.effects.require_sync_within(max_delay),
-                LiftOutput::Signal(link, lift_id, signal) => self.send_signal(link, lift_id, signal),
+                LiftOutput::Signal(link, lift_id, signal) => self.send_signal(now, link, lift_id, signal),
                 LiftOutput::Decided(Outcome::Committed(_)) => self.statistics.committed_lift_count += 1,
                 LiftOutput::Decided(Outcome::Aborted) => self.statistics.aborted_lift_count += 1,
                 LiftOutput::Split(split) => {
@@ -147,9 +145,24 @@ impl Node {
         }
     }
 
-    fn send_signal(&mut self, link: LinkId, lift_id: LiftId, mut signal: Signal) {
+    fn settle_reservation(&mut self, now: Time, link: LinkId, settle: Settle) {
         let replica = &self.links[link.get_index()].replica;
-        let Some(reservation) = replica.record.state.find_reservation(lift_id) else { return };
+        let Some(reservation) = replica.find_unsettled_reservation(settle.lift_id) else { return };
+        let end =
+            self.find_deferral_end(now, link, &reservation.reserve).filter(|_| settle.outcome != Outcome::Aborted);
+        let state = &mut self.links[link.get_index()];
+        let earlier_end = state.settle_at.filter(|_| state.replica.has_deferred_settles());
+        state.settle_at = end.map(|end| end.min(earlier_end.unwrap_or(end)));
+        state.replica.defer_settle(settle);
+        if end.is_none() {
+            state.replica.append_deferred_settles(state.get_clocks(now, self.wall_clock_offset), &mut self.effects);
+        }
+        self.activate_link(link);
+    }
+
+    fn send_signal(&mut self, now: Time, link: LinkId, lift_id: LiftId, mut signal: Signal) {
+        let replica = &self.links[link.get_index()].replica;
+        let Some(reservation) = replica.get_latest_state().find_reservation(lift_id) else { return };
         if signal == Signal::Unlock && replica.record.ledger_version < Operation::Unlock(lift_id).get_ledger_version() {
             // Release 0.4.0 cannot decode an unlock.
             signal = Signal::Poll;
@@ -157,6 +170,13 @@ impl Node {
         if let (Signal::Decided(verdict, consent), Side::Follower) = (&mut signal, replica.side) {
             *consent = Some(replica.compute_consent(reservation, *verdict, self.effects.signer.as_ref()));
         }
-        self.effects.emit_when_durable(Effect::Send(replica.get_connection_id(), Message::Lift(lift_id, signal)));
+        let is_answer = replica.side == Side::Follower
+            && matches!(signal, Signal::Decided(verdict, _) if verdict.get_secret().is_some())
+            && self.lifts.has_peer_committed(link, lift_id);
+        let (id, message) = (replica.get_connection_id(), Message::Lift(lift_id, signal));
+        self.effects.emit_when_durable(match self.find_deferral_end(now, link, &reservation.reserve) {
+            Some(end) if is_answer => Effect::Defer(id, message, end),
+            _ => Effect::Send(id, message),
+        });
     }
 }

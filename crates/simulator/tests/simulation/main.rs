@@ -10,6 +10,7 @@ mod contention;
 mod corrections;
 mod cutoffs;
 mod debt_graph;
+mod deferral;
 mod dishonest_discovery;
 mod dishonest_lifts;
 mod dishonest_logs;

@@ -461,6 +461,11 @@ fn restarted_last_node_does_not_commit_a_lift_that_it_has_unlocked() {
 }
 
 #[test]
+fn deferred_settlement_is_not_booked_by_a_wrong_clock_when_its_connection_ends() {
+    run_small_seed(410_001_048, Severity::Overdue);
+}
+
+#[test]
 fn trustline_continues_after_a_copy_of_its_sequencer_has_refused_a_proposal() {
     run_small_seed(78_002_404, Severity::BlockedKeys);
 }
