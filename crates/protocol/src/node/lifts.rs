@@ -81,7 +81,7 @@ impl Node {
     }
 
     /// Returns whether the peer, as sequencer and upstream end, booked a new `reservation` too long ago to be paid by it.
-    /// That also ends clearing on the connection.
+    /// That also stops clearing, until [`Self::resume_after_backdating`].
     ///
     /// A sequencer that keeps its booking times in the past can book each invoice on a new day, which has a new daily
     /// approval limit. Lifts would then pay invented debt without bound.
@@ -92,10 +92,20 @@ impl Node {
             && now.min(now.shift(self.wall_clock_offset)) - reservation.booked_at > MAX_BOOKING_LAG;
         if is_backdated && state.clearing.epoch.is_some() {
             state.violation = Some("a reservation is booked more than a day behind this node's clock".into());
-            state.clearing.is_suspended = true;
+            state.clearing.has_backdated_reservation = true;
             self.update_epoch(now, link);
         }
         is_backdated
+    }
+
+    /// Resumes clearing on `link` once its booking times are recent. A sequencer that has slept sends one old reservation.
+    pub(super) fn resume_after_backdating(&mut self, now: Time, link: LinkId) {
+        let state = &mut self.links[link.get_index()];
+        let lag = now.min(now.shift(self.wall_clock_offset)) - state.replica.record.state.booked_at;
+        if lag <= MAX_BOOKING_LAG && std::mem::take(&mut state.clearing.has_backdated_reservation) {
+            state.violation = None;
+            self.refresh_epoch(now, link);
+        }
     }
 
     pub(super) fn handle_settled(&mut self, link: LinkId, reservation: Reservation, sequence: u64, outcome: Outcome) {

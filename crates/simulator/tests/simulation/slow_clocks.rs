@@ -2,9 +2,11 @@
 
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, Setting, Side};
-use sinbrook_simulator::simulator::{CrashKind, FaultKind, Simulation, build_invoice};
+use sinbrook_protocol::wire::{LedgerMessage, Message};
+use sinbrook_simulator::simulator::{CrashKind, FaultKind, Options, Simulation, build_invoice};
 
-use crate::support::{DAY, DEBT, HOUR, MINUTE, SAVED, SECOND, SimulationExt, build_pair};
+use crate::invariants::list_ends;
+use crate::support::{DAY, DEBT, HOUR, MINUTE, SAVED, SECOND, SimulationExt, add_loop, build_pair};
 
 /// Returns a pair with a delay of 48 hours, whose first firm has `side` and restarts with a clock that is off by
 /// `error_hours`.
@@ -177,4 +179,28 @@ fn delay_lasts_its_hours_although_the_sequencer_loses_its_disk() {
     step_clock(&mut simulation, pair[0], 72);
     simulation.run_for(HOUR);
     assert!(has_open_claims(&simulation, pair), "the invoices are set off after 1 of 48 hours");
+}
+
+/// The entries of one sequencer arrive two days late on the same connection, as after a sleep before it sends them.
+#[test]
+fn reservation_that_a_sleeping_sequencer_sends_late_stops_no_later_lift() {
+    let mut simulation = Simulation::new(3, Options::default());
+    add_loop(&mut simulation, &[0, 1, 2]);
+    simulation.run_for(MINUTE);
+    let is_upstream_sequencer = |&(firm, peer): &(u32, u32)| {
+        simulation.get_view(firm, peer).side == Side::Sequencer && simulation.get_debt(peer, firm) > Amount::ZERO
+    };
+    let (firm, peer) = list_ends(&simulation).into_iter().find(is_upstream_sequencer).unwrap();
+    let withheld = simulation.withhold_messages(firm, move |receiver, message| {
+        receiver == peer && matches!(message, Message::Ledger(LedgerMessage::Entries { .. }))
+    });
+    simulation.switch_clearing(true);
+    simulation.run_for(2 * DAY);
+    simulation.set_interceptor(firm, None);
+    let messages = withheld.lock().unwrap().drain(..).map(|(_, message)| message).collect();
+    simulation.inject_messages(simulation.get_time(), firm, peer, messages);
+    assert!(simulation.run_until_condition(SECOND, |simulation| simulation.get_view(peer, firm).violation.is_some()));
+    assert!(simulation.get_view(peer, firm).violation.unwrap().contains("more than a day behind"));
+    simulation.run_for(HOUR);
+    assert_eq!(simulation.get_total_debt(), Amount::ZERO);
 }
