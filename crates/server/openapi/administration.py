@@ -5,6 +5,7 @@ from sinbrook_client.api.books import list_attention, list_changes
 from sinbrook_client.api.documents import dismiss_refusal, list_outbox, list_refusals, post_invoices, withdraw_document
 from sinbrook_client.api.invitations import import_accounts, list_invitations, revoke_invitation
 from sinbrook_client.api.node import (
+    confirm_date,
     download_backup,
     get_access,
     get_description,
@@ -28,7 +29,7 @@ from sinbrook_client.api.trustlines import (
     write_off_trustline,
 )
 
-from support import Trustline, build_file, expect_success, wait_until
+from support import TODAY, Trustline, build_file, expect_success, wait_until
 
 
 def change_terms(trustline: Trustline) -> None:
@@ -95,6 +96,7 @@ def monitor_node(client: AuthenticatedClient) -> None:
     assert not expect_success(get_access.sync(client=client)).read_only
     assert "sinbrook_trustlines 3" in expect_success(get_metrics.sync(client=client))
     assert expect_success(get_description.sync(client=client))["openapi"] == "3.1.0"
+    expect_success(confirm_date.sync(client=client, body=models.DateRequest(today=TODAY)))
     expect_success(store_record.sync(client=client))
     assert expect_success(get_recovery.sync(client=client)).holders
     expect_success(show_phrase.sync(client=client))
