@@ -96,7 +96,9 @@ impl Node {
     /// Takes the holders of `locator`, and adds their trustlines if the disk lacks them.
     pub(super) fn adopt_locator(&mut self, locator: Locator) {
         for (peer_key, dial_address) in &locator.holders {
-            self.restore_trustline(*peer_key, dial_address.clone());
+            let link = self.restore_trustline(*peer_key, dial_address.clone());
+            // Its connection may be older than this list.
+            self.recovery.changes.add_link_to_review(link);
         }
         let bootstrap = std::mem::take(&mut self.recovery.locator.bootstrap);
         for record in &locator.settings {

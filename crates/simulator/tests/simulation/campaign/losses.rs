@@ -292,6 +292,12 @@ fn regression_seed_of_a_restored_node_without_holders_breaks_no_promise() {
     restores::run_restore_rounds(Scenario::with_losses(4_003_435, restores::SEVERITIES)).unwrap();
 }
 
+/// A partner connects, and the locator of another one then makes it a holder. A refusal waits for its upload.
+#[test]
+fn regression_seed_of_a_holder_from_a_late_locator_breaks_no_promise() {
+    Scenario::with_losses(7_720_603, &[Severity::Overdue]).run().unwrap();
+}
+
 /// A node aborts at its deadline, the next one unlocks, and the first loses its abort with its disk.
 #[test]
 fn regression_seed_of_a_lost_abort_breaks_no_promise() {
