@@ -79,12 +79,15 @@ taken yet. It now applies the entry once, as a follower does. The pause of reads
 
 | 3,000 trustlines, 1.6 million invoices | 34cbbd64 | Now |
 |---|---|---|
-| Catch-up; peak memory | 42.0 s; 148 MB | 21.8 s; 42 MB |
-| Invoices on a synced trustline: p50; p99 | 1,775; 2,601 ms | 82; 179 ms |
+| Catch-up, alternately | 42.0, 64.6, 42.4 s | 21.8, 32.7, 22.4 s |
+| Its peak memory | 143 to 148 MB | 42 to 51 MB |
+| Invoices on a synced trustline: p50; p99 | 1.6 to 1.8 s; 2.6 to 3.1 s | 82 to 127 ms; 179 to 442 ms |
 | Start and rebuild of the books | 12.9 s, 72 MB | 12.2 s, 42 MB |
 | Backup; restore | 2.5; 2.2 s, 53 MB | 2.1; 1.7 s, 53 MB |
 
-The engine and the storage thread each take 10 to 12 µs an entry, in flat profiles. The storage thread inserts three index rows for each open
+Three more runs of the new build took 28 to 34 s, with a p99 of up to 680 ms, while others kept the disk busy. The other rows are one run each.
+
+**The target of 20 s is missed.** The start takes 2 to 3 s, and the engine and the storage thread each take 10 to 12 µs an entry, in flat profiles. The storage thread inserts three index rows for each open
 invoice, and a quarter of the engine's time is the allocator. While the logs come from the holders, no trustline is synced, so no invoice is saved.
 
 ## The first page after set-offs
@@ -96,3 +99,15 @@ remainders from the ledger's open items. Updating only the page's trustlines wou
 ## Commits of lifts
 Lifts are provisional, so they no longer change open items, and miss the lift log only beside a document or a set-off, or when it is full.
 Each read of the archive hashed the void record behind the log's end, which was 38% of a large hub's start; an end mark removes that.
+
+Microseconds of CPU for each entry in `commit_benchmark`, alternately:
+
+| Arguments | 34cbbd64 | Now |
+|---|---|---|
+| `4 15 1 3000`: lifts of small nodes | 47, 54, 54 | 48, 55, 53 |
+| `1 3000 1 6000`: single lifts of a hub | 67, 143, 106 | 74, 109, 78 |
+| `1 3000 1000 100`: batches of invoices | 48, 50, 51 | 41, 43, 42 |
+
+So blocks cost lifts nothing, and gain them nothing. A larger lift log was not built: an earlier test gained 1.1% with 512 KiB, every request's
+reader parses the log, and a hub with live invoices has a document in most commits. With 30,000 trustlines, each update of the books still decodes
+every trustline's record; that was not measured.
