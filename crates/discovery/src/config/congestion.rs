@@ -15,9 +15,9 @@ pub const IDLE_QUEUEING_DELAY: Duration = Duration::from_millis(1);
 pub const PACING_GAIN: u32 = 6;
 /// The longest queueing delay that counts. A node on a busy host assumes it when clearing is switched on.
 pub const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(80);
-/// A disk's queue of this length lets lifts share syncs. The excess, divided by the second, is the share of walks that end.
-pub const TARGET_DISK_DELAY: Duration = Duration::from_millis(10);
-pub const OVERLOAD_DISK_DELAY: Duration = Duration::from_millis(500);
+/// A walk ends after this mean time in queues, plus one hop for each of its depth. The disk's delay counts with this divisor.
+pub const WALK_QUEUEING_HOPS: u32 = 16;
+pub const DISK_DELAY_DIVISOR: u32 = 2;
 /// A round waits again while a queue is longer than this. The limit grows with each deferral.
 pub const ADMISSION_DELAY: Duration = Duration::from_millis(8);
 /// A round sends at most this many frames, so that a hub handles its input between them.

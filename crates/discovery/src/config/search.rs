@@ -28,8 +28,6 @@ pub const BOTTLENECK_DECAY_HOPS: u16 = 4;
 pub const IDLE_HOST_FACTOR: i16 = 2;
 /// [`CONTENTION_MARGIN`] does not grow once a node's plan has shrunk by this factor.
 pub const TAIL_RATIO: i128 = 64;
-/// On a busy host, a walk below this depth ends at any node that has another route.
-pub const NEW_WALK_DEPTH: u16 = 8;
 /// A node with this many waiting walks sends further ones back.
 pub const MAX_WAITING_WALK_COUNT: usize = 64;
 /// The loss of capacity that a walk accepts for a shorter loop.
