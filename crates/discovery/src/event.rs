@@ -65,6 +65,8 @@ impl ReservationEvent {
 pub enum DiscoveryOutput {
     /// Send a message. It never waits for the disk.
     Send(LinkId, DiscoveryMessage),
+    /// Send a message with the link's next frame, or else when an acknowledgement would be due.
+    Piggyback(LinkId, DiscoveryMessage),
     /// End or start the link's epoch, because [`Discovery::is_link_excluded`](crate::Discovery::is_link_excluded) has changed.
     RefreshEpoch(LinkId),
     /// Initiate a lift around a claimed loop.
