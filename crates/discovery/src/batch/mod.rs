@@ -74,7 +74,9 @@ impl BatchScheduler {
         if !context.planner.has_deferred_debt() {
             self.ready_at = context.now + 2 * LINK_UP_DELAY;
         }
-        if context.planner.is_starting(context.now) {
+        // A link of a slow host can come up long after the others.
+        let is_backlog = self.started_at.is_none() && context.now < context.planner.get_negligible_end();
+        if context.planner.is_starting(context.now) || is_backlog {
             self.backlog_at.get_or_insert(context.now + LINK_UP_DELAY);
         }
     }
@@ -202,9 +204,14 @@ impl BatchScheduler {
             self.overlay.add_subscriptions(context);
         }
         let is_steady = self.period > MAX_FULL_PERIOD && self.started_at.is_some_and(|time| now < time + self.period);
-        if self.backlog_at.take_if(|time| *time <= now).is_some() && !is_steady && !context.planner.is_behind {
-            context.planner.start_backlog(now);
-            context.delay_walks(Duration::MAX);
+        if self.backlog_at.take_if(|time| *time <= now).is_some() && !is_steady {
+            if !context.planner.is_behind {
+                context.planner.start_backlog(now);
+                context.delay_walks(if context.planner.is_starting(now) { Duration::MAX } else { Duration::ZERO });
+            } else if self.started_at.is_none() && context.planner.is_huge_network() {
+                // The first plan of such a network can outrun the nodes of a slow host, which need no batch either.
+                self.backlog_at = context.planner.joining_end;
+            }
         }
         if self.get_start_time(context).is_some_and(|time| time <= now) {
             let id = context.random.random();
@@ -291,10 +298,12 @@ impl BatchScheduler {
         }
     }
 
-    /// Makes small amounts wait after the batch that has `started_at` this time, unless its period is short or the network `is_idle`.
+    /// Makes small amounts wait after the batch that has `started_at` this time, unless its period is short, the network `is_idle`, or
+    /// it is huge and still clearing its backlog.
     fn start_hold(&self, context: &mut Context, started_at: Time, is_idle: bool) {
         context.period_scale = self.period.div_duration_f64(MAX_PERIOD);
-        let (hold, has_hold) = (&mut context.hold, self.period > MAX_FULL_PERIOD && !is_idle);
+        let has_hold = self.period > MAX_FULL_PERIOD && !is_idle && context.planner.get_negligible_end() <= started_at;
+        let hold = &mut context.hold;
         // A heartbeat changes no threshold, because each change makes walks try the waiting plan again.
         let is_renewal = self.admitted_at < started_at && started_at < hold.end;
         let is_descending = if is_renewal { hold.descent_start < hold.end } else { self.estimator.do_limits_bind() };
