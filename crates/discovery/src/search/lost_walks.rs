@@ -123,12 +123,14 @@ mod tests {
         now: Time,
         /// Whether the debtor answers each probe with a report. It never passes one on.
         is_debtor_reporting: bool,
+        /// An exclusion lasts a random time, so a check of the current state could miss it.
+        was_debtor_excluded: bool,
     }
 
     impl Intermediary {
         fn new(is_debtor_reporting: bool) -> Self {
-            let mut node =
-                Self { discovery: Discovery::new(1, 1), now: Time::default() + 3600 * SECOND, is_debtor_reporting };
+            let (discovery, now) = (Discovery::new(1, 1), Time::default() + 3600 * SECOND);
+            let mut node = Self { discovery, now, is_debtor_reporting, was_debtor_excluded: false };
             node.discovery.set_link_count(2, 0);
             for (link, payable, receivable) in [(CREDITOR, DEBT, Amount::ZERO), (DEBTOR, Amount::ZERO, DEBT)] {
                 let debts = Debts { payable, receivable, is_correctable: true, ..Debts::default() };
@@ -155,6 +157,7 @@ mod tests {
                         self.receive_message(DEBTOR, DiscoveryMessage::Report(report));
                     }
                 }
+                self.was_debtor_excluded |= self.discovery.is_link_excluded(DEBTOR);
                 self.now = self.now + SECOND / 10;
             }
         }
@@ -168,10 +171,6 @@ mod tests {
                 self.run_for(SECOND);
             }
         }
-
-        fn is_debtor_excluded(&self) -> bool {
-            self.discovery.is_link_excluded(DEBTOR)
-        }
     }
 
     #[test]
@@ -181,9 +180,9 @@ mod tests {
         node.run_for(30 * SECOND);
         node.receive_probes(1);
         node.run_for(65 * SECOND);
-        assert!(!node.is_debtor_excluded());
+        assert!(!node.was_debtor_excluded);
         node.run_for(30 * SECOND);
-        assert!(node.is_debtor_excluded());
+        assert!(node.was_debtor_excluded);
     }
 
     #[test]
@@ -195,7 +194,7 @@ mod tests {
         node.run_for(65 * SECOND);
         node.receive_message(DEBTOR, DiscoveryMessage::Release(RouteId(0)));
         node.run_for(30 * SECOND);
-        assert!(!node.is_debtor_excluded());
+        assert!(!node.was_debtor_excluded);
     }
 
     #[test]
@@ -206,7 +205,7 @@ mod tests {
             node.run_for(30 * SECOND);
             node.receive_probes(1);
             node.run_for(100 * SECOND);
-            assert_eq!(node.is_debtor_excluded(), is_exclusion_expected, "probe_count {probe_count}");
+            assert_eq!(node.was_debtor_excluded, is_exclusion_expected, "probe_count {probe_count}");
         }
     }
 
@@ -218,6 +217,6 @@ mod tests {
         node.run_for(SECOND);
         node.receive_probes(1);
         node.run_for(110 * SECOND);
-        assert!(!node.is_debtor_excluded());
+        assert!(!node.was_debtor_excluded);
     }
 }
