@@ -1,5 +1,6 @@
 //! The constants of congestion control.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// The time of a hop on a link without delay.
@@ -27,5 +28,7 @@ pub const BURST_INTERVAL: Duration = Duration::from_millis(8);
 /// The node's computing time per received frame is the mean of this many frames, and counts up to this.
 pub const FRAME_TIME_SAMPLE_COUNT: u32 = 1024;
 pub const MAX_FRAME_TIME: Duration = Duration::from_millis(1);
-/// A node pauses for that time after each report, and for this multiple after each hop of a walk, which covers its lift.
-pub const FRAMES_PER_WALK: u32 = 8;
+/// A node pauses for that time after each report, and for a multiple in this range after each hop of a walk. That covers the
+/// walk's lift, and leaves the rest of this share of the node's time for invoices.
+pub const WALK_PAUSE_FRAMES: RangeInclusive<u32> = 2..=12;
+pub const TARGET_BUSY_SHARE: f64 = 0.9;

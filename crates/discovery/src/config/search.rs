@@ -43,6 +43,8 @@ pub const REPORTED_INCREASE: i16 = 16;
 pub const MAX_UNSOLICITED_REPORT_COUNT: u8 = 4;
 /// The least time between two answers to probes on one link, and the delay of the report of a dead end.
 pub const REPORT_INTERVAL_HOPS: u32 = 16;
+/// That interval grows by the node's computing time for this many frames on each of its links.
+pub const REPORT_INTERVAL_FRAMES: u32 = 8;
 /// The time for which a walk waits at a node that a backtrack has made a dead end.
 pub const BACKTRACK_DELAY_HOPS: u32 = 2;
 /// The most items in each list of a message.
