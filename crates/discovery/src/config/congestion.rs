@@ -18,7 +18,9 @@ pub const PACING_GAIN: u32 = 6;
 pub const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(80);
 /// A walk ends after this mean time in queues, plus one hop for each of its depth. The disk's delay counts with this divisor.
 pub const WALK_QUEUEING_HOPS: u32 = 16;
-pub const DISK_DELAY_DIVISOR: u32 = 2;
+pub const DISK_DELAY_DIVISOR: u32 = 4;
+/// Each thread that waits for one core counts as this delay.
+pub const SHED_DELAY_PER_THREAD: Duration = Duration::from_millis(1);
 /// A round waits again while a queue is longer than this. The limit grows with each deferral.
 pub const ADMISSION_DELAY: Duration = Duration::from_millis(8);
 /// A round sends at most this many frames, so that a hub handles its input between them.
