@@ -164,9 +164,10 @@ fn hub_that_floods_batches_to_one_firm_and_drops_idle_checks_does_not_delay_a_sm
     let edges = list_ring_edges(1..7);
     let mut simulation = build_network(1, Duration::from_millis(10), &[&edges[..], &list_hub_edges(1..7, 0)].concat());
     simulation.withhold_messages(0, |_, message| message.get_kind() == "idle_check");
-    for step_index in 0..132 {
+    // The false batches also claim a huge network, in which nothing waits during the first 120 s.
+    for step_index in 0..156 {
         inject_batch(&mut simulation, 0, 1);
-        edges.iter().filter(|_| step_index == 12).for_each(|&edge| post_invoice(&mut simulation, edge, Amount(1)));
+        edges.iter().filter(|_| step_index == 36).for_each(|&edge| post_invoice(&mut simulation, edge, Amount(1)));
         simulation.run_for(5 * SECOND);
     }
     assert_eq!(simulation.get_total_debt(), Amount::ZERO, "bug 5202: the ring still waits after 600 s");

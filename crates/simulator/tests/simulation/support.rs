@@ -8,7 +8,7 @@ use sinbrook_protocol::lift::Schedule;
 use sinbrook_protocol::node::{DocumentState, SubmitError, TrustlineView};
 use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_protocol::{Amount, Time};
-use sinbrook_simulator::checker::{FaultHistory, HistoryReport, check_history};
+use sinbrook_simulator::checker::{FaultHistory, HistoryReport, LogSummary, check_history};
 use sinbrook_simulator::simulator::{Direction, Fault, FaultKind, Options, Reply, Simulation, build_invoice};
 
 use crate::invariants::{REST_TIMEOUT, check_at_rest};
@@ -98,7 +98,9 @@ impl SimulationExt for Simulation {
             healed_at,
             ..FaultHistory::default()
         };
-        let history = check_history(&self.summarize_logs(), &faults);
+        let mut summaries = self.summarize_logs();
+        self.get_faults().iter().for_each(|fault| subtract_clock_step(self, &mut summaries, fault));
+        let history = check_history(&summaries, &faults);
         if let Err(error) = check_at_rest(self, &history) {
             panic!("{error}, with {:?}", self.get_faults());
         }
@@ -227,5 +229,19 @@ impl Ring {
     /// Returns whether the debt on the downstream edge of `position` is cancelled.
     pub fn is_cancelled(&self, position: u16) -> bool {
         self.simulation.get_debt(self.get_firm(position + 1), self.get_firm(position)) == Amount::ZERO
+    }
+}
+
+/// Takes a forward step of a clock out of the reservations that this clock has booked across it.
+fn subtract_clock_step(simulation: &Simulation, summaries: &mut [LogSummary], fault: &Fault) {
+    let FaultKind::ClockStep(firm, step @ 1..) = fault.kind else { return };
+    let is_sequencer = |peer| simulation.get_view(firm, peer).side == Side::Sequencer;
+    let ends = summaries
+        .iter_mut()
+        .filter(|end| (end.firm == firm && is_sequencer(end.peer)) || (end.peer == firm && is_sequencer(end.firm)));
+    for edge in ends.flat_map(|end| &mut end.lift_edges).filter(|edge| edge.reserved_at <= fault.start) {
+        if let Some(settlement) = edge.settlement.as_mut().filter(|end| end.settled_at >= fault.start.shift(step)) {
+            settlement.settled_at = settlement.settled_at.shift(-step);
+        }
     }
 }

@@ -269,6 +269,12 @@ fn histories_of_regression_seeds_keep_every_promise() {
 }
 
 #[test]
+fn first_plan_behind_routes_that_have_become_slower_ends_within_five_minutes() {
+    let mut simulation = History::new(2114).simulation;
+    assert!(simulation.run_until_idle(5 * MINUTE), "bug 6302");
+}
+
+#[test]
 fn burst_among_400_firms_of_an_open_seed_keeps_p5() {
     History::new(16_004_317).run().expect("bug 510");
 }
