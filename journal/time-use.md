@@ -127,7 +127,7 @@ That needs the same 100 machines, for the same workload. These are 100 other mac
 
 P1 to P5 held in all three. **The storm is gone, but most of the loss remains.** Probes fell from 5.2 and 6.7 per trustline, in longer runs, to 2.5, and the mean time only from 79 to 67 s, which is within
 the spread of the runs. From 30 to 50 s, run D sent 15,000 messages of walks a second and its median machine was 62% idle. Both runs had four or five batches, and the simulated
-ones at most one. So I suspect that links which come up late at slow machines make the period grow, until small amounts wait and walks pause. That is not traced.
+ones at most one. So I suspect that links which come up late at slow machines make the period grow, until small amounts wait and walks pause. That was wrong: [few fast walks](walk-population.md) has the cause.
 
 ## What stands in the way
 

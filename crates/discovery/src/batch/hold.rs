@@ -9,6 +9,8 @@ use crate::config::{URGENT_RESTORE_COST, URGENT_STOP_DIVISOR};
 /// What waits after the last batch.
 #[derive(Debug, Default)]
 pub struct Hold {
+    /// Since when small amounts have waited without a pause in which they could clear.
+    pub start: Time,
     pub end: Time,
     /// Until when nothing waits at this node, because the nodes near it are idle. Other nodes may still wait.
     pub local_idle_end: Time,

@@ -270,6 +270,10 @@ impl BatchScheduler {
             (source, batch.id, batch.kind) = (None, context.random.random(), self.get_due_kind(now));
             self.join_flood(batch.id);
         }
+        if batch.kind != BatchKind::Idle && (context.hold.start + MAX_HOLD_DURATION..context.hold.end).contains(&now) {
+            (source, batch.id, batch.kind) = (None, context.random.random(), BatchKind::Idle);
+            self.join_flood(batch.id);
+        }
         if batch.kind >= BatchKind::Full || self.period <= MAX_FULL_PERIOD || self.full_started_at.is_none() {
             self.full_started_at = Some(now);
         }
@@ -304,6 +308,9 @@ impl BatchScheduler {
         context.period_scale = self.period.div_duration_f64(MAX_PERIOD);
         let has_hold = self.period > MAX_FULL_PERIOD && !is_idle && context.planner.get_negligible_end() <= started_at;
         let hold = &mut context.hold;
+        if !has_hold || hold.end + MAX_PERIOD <= started_at {
+            hold.start = started_at;
+        }
         // A heartbeat changes no threshold, because each change makes walks try the waiting plan again.
         let is_renewal = self.admitted_at < started_at && started_at < hold.end;
         let is_descending = if is_renewal { hold.descent_start < hold.end } else { self.estimator.do_limits_bind() };

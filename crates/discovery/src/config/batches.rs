@@ -22,6 +22,8 @@ pub const FULL_BATCH_INTERVAL: Duration = Duration::from_secs(3700);
 /// Small amounts wait this long after a batch, and their threshold then has this half-life. Both shrink with the period.
 pub const HOLD_TIME: Duration = Duration::from_secs(70);
 pub const HOLD_HALF_LIFE: Duration = Duration::from_secs(1);
+/// After small amounts have waited for this long, a batch ends that wait as if the network were idle.
+pub const MAX_HOLD_DURATION: Duration = Duration::from_hours(24);
 /// A node is *idle* from the start of this range after its last document, and sends an idle check with each batch within it.
 pub const IDLE_TIMES: Range<Duration> = Duration::from_secs(200)..Duration::from_secs(330);
 /// After a check has passed this many idle nodes, small amounts do not wait for this time. Four of five nodes are idle

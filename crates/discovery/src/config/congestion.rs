@@ -1,4 +1,4 @@
-//! The constants of congestion control.
+//! The constants of congestion control. `journal/walk-population.md` has what those of walks gain.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! The bursts in which a hypervisor runs other guests on a machine's cores. `journal/time-use.md` has the calibration.
+//! The bursts in which a hypervisor runs other guests on a machine's cores. `journal/walk-population.md` has the calibration.
 
 use std::ops::Range;
 use std::time::Duration;

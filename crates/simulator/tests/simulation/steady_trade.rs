@@ -158,19 +158,29 @@ fn firm_that_floods_batches_and_drops_idle_checks_does_not_delay_a_small_network
     }
 }
 
-#[test]
-#[should_panic(expected = "bug 5202")]
-fn hub_that_floods_batches_to_one_firm_and_drops_idle_checks_does_not_delay_a_small_network() {
+/// Returns the debt of a ring of one cent after `duration`, while a hub floods false batches and drops idle checks.
+fn run_ring_with_flooding_hub(duration: Duration) -> Amount {
     let edges = list_ring_edges(1..7);
     let mut simulation = build_network(1, Duration::from_millis(10), &[&edges[..], &list_hub_edges(1..7, 0)].concat());
     simulation.withhold_messages(0, |_, message| message.get_kind() == "idle_check");
     // The false batches also claim a huge network, in which nothing waits during the first 120 s.
-    for step_index in 0..156 {
+    for step_index in 0..36 + duration.as_secs() / 5 {
         inject_batch(&mut simulation, 0, 1);
         edges.iter().filter(|_| step_index == 36).for_each(|&edge| post_invoice(&mut simulation, edge, Amount(1)));
         simulation.run_for(5 * SECOND);
     }
-    assert_eq!(simulation.get_total_debt(), Amount::ZERO, "bug 5202: the ring still waits after 600 s");
+    simulation.get_total_debt()
+}
+
+#[test]
+#[should_panic(expected = "bug 5202")]
+fn hub_that_floods_batches_to_one_firm_and_drops_idle_checks_does_not_delay_a_small_network() {
+    assert_eq!(run_ring_with_flooding_hub(REST_TIMEOUT), Amount::ZERO, "bug 5202: the ring still waits after 600 s");
+}
+
+#[test]
+fn small_amounts_wait_for_at_most_a_day_of_batches() {
+    assert_eq!(run_ring_with_flooding_hub(Duration::from_hours(24) + REST_TIMEOUT), Amount::ZERO);
 }
 
 #[test]
