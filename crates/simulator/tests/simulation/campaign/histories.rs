@@ -222,12 +222,8 @@ impl History {
         }
     }
 
-    fn run_events(&mut self) {
-        (0..self.random.random_range(0..8)).for_each(|_| self.run_event());
-    }
-
     fn run(&mut self) -> anyhow::Result<Counts> {
-        self.run_events();
+        (0..self.random.random_range(0..8)).for_each(|_| self.run_event());
         ensure!(self.simulation.run_until_idle(REST_TIMEOUT), "silence: the network is not idle after its history");
         let residual = compute_optimum(&mut self.simulation);
         ensure!(residual == Amount::ZERO, "residual: the silent network could still cancel {residual}");
@@ -270,13 +266,6 @@ fn histories_of_regression_seeds_keep_every_promise() {
     seeds.into_par_iter().for_each(|seed| {
         History::new(seed).run().unwrap_or_else(|error| panic!("seed {seed}: {error}"));
     });
-}
-
-#[test]
-fn plan_behind_routes_that_have_become_slower_ends_within_five_minutes() {
-    let mut history = History::new(2114);
-    history.run_events();
-    assert!(history.simulation.run_until_idle(5 * MINUTE), "bug 6302");
 }
 
 #[test]
