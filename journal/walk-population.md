@@ -71,6 +71,23 @@ With a machine for each firm nothing changes, because nothing is queued.
 - A claim merged with its reservation was not built. A fifth to a third of the claims fail or are lowered, and each would become an aborted lift with syncs.
   A claim and the walk's next probe now share a frame whenever they take the same link.
 
+## Result
+
+These runs precede deferred settlements and pulls. The simulated ones have fresh seeds (workloads 9411 and 9412, `--seed 5`).
+
+| Before → after | To 90% (s) | To 99% (s) | Frames per trustline | Hops per trustline |
+|---|---|---|---|---|
+| **40,000 real processes on 100 machines**, one run | 55 to 80 → **29.7** | | | |
+| The same with 150 invoices a second | About 90 → about 39, with a p99 of 303 → 238 ms | | | |
+| Machines | 37.4 → 26.0 | | 27.7 → 24.2 | 1.0 → 1.1 |
+| Cores | 11.9 → 9.0 | 20.7 → 14.5 | 74 → 52 | 5.5 → 3.8 |
+| Disk | 12.7 → 12.0 | 18.0 → 17.7 | 82 → 55 | 6.4 → 4.1 |
+| 1,200 real processes on 10 cores, three runs each, alternately | 6.9, 6.3, 6.3 → **11.6**, 4.8, 4.9 | 9.4, 9.1, 9.3 → **14.1**, 9.3, 7.9 | 68 to 75 → 60 to 67 | 6.0 to 6.4 → 4.8 to 5.2 |
+
+The last row's CPU time fell from 97 to 71 s, but its new build also has faster turns of the engine. Other cores of that machine had a load of 180 to 400, which the run queue's length
+includes. So a node on a machine that other work overloads ends more walks, which probably explains the slow run. A `uniform` day of 500 firms has a score of 98.4 for 511 messages and 10.9 hops
+per invoice, against 98.4, 513 and 10.4.
+
 ## Aborts without a fault
 
 The 13 to 20% of aborted lifts on 4,000 processes come from the harness's switch to off. Under the write pause a lift takes 3 to 7 s, so over 2,000 were open when the run reached its target. The simulated run has 2,365
@@ -78,5 +95,8 @@ aborts in its report, and no aborted or refused reservation before that switch.
 
 ## What stands in the way
 
-- **Machines:** the slowest one passes about 2,100 frames a second, which bounds 10,000 firms at about 26 s and 40,000 at about 29 s. Over half of those frames are the planner's and the switch's.
+- **Machines:** the slowest one passes about 2,100 frames a second, which bounds 10,000 firms at about 26 s and 40,000 at about 29 s. Over half of those frames are the planner's and the switch's. In the real run
+  the slowest machine was 2 to 6% idle, and the median one 31 to 45%.
+- **The switch** takes two frames per trustline; its third message rides on the plan's. If one end waited for the other's, about 0.4 frames would be saved by estimate, for one more paced hop at the start.
+- **The silence** that follows 99% after minutes was not examined.
 - **Disk:** a hop with no other to share them takes four syncs, so the 57,000 hops to 90% take 11 s at 20,000 syncs a second. More walks share more syncs but need more hops, and the time stays the same.
