@@ -6,7 +6,7 @@ import shutil
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from dataclasses import dataclass
 from datetime import timedelta
 from decimal import Decimal
@@ -225,19 +225,11 @@ def test_books_once_after_crashes_an_old_disk_and_edits(pair: Pair, tmp_path: Pa
     def copy_draft(method: str) -> None:
         if method.endswith("move.create"):
             pair.proxy.inspect = lambda _: False
-            books.call_model(
-                "account.move.copy",
-                [books.list_set_offs()[-1]["id"]],
-                {"date": pair.network.today - timedelta(days=1), "period": period},
-            )
+            (move,) = books.list_records("account.move", "date period", ["state", "=", "draft"])
+            books.call_model("account.move.copy", [move["id"]], {"date": move["date"], "period": move["period"]})
 
-    pair.set_off_invoices(21)
-    period = books.find_id(
-        "account.period",
-        ["start_date", "<", pair.network.today],
-        ["end_date", ">=", pair.network.today - timedelta(days=1)],
-    )
     pair.proxy.inspect = copy_draft
+    pair.set_off_invoices(21)
     assert "draft" in mill.run_connector()["error"]
     (draft,) = [move["id"] for move in books.list_set_offs() if move["state"] == "draft"]
     books.call_model("account.move.delete", [draft])
@@ -259,8 +251,7 @@ def test_books_once_after_crashes_an_old_disk_and_edits(pair: Pair, tmp_path: Pa
         line["id"]
         for line in books.list_records("account.move.line", "id", ["move", "=", move], ["reconciliation", "!=", None])
     ]
-    with suppress(AssertionError):
-        books.run_wizard("account.move.unreconcile_lines", "account.move.line", lines, "unreconcile", {})
+    books.run_wizard("account.move.unreconcile_lines", "account.move.line", lines, "unreconcile", {})
     books.run_wizard(
         "account.move.cancel", "account.move", [move], "cancel", {"default": {"description": "Wrong", "reversal": True}}
     )
@@ -270,6 +261,39 @@ def test_books_once_after_crashes_an_old_disk_and_edits(pair: Pair, tmp_path: Pa
     books.call_model("account.move.post", books.call_model("account.move.copy", [move], {}))
     pair.check_books()
     assert mill.get_trustline(pair.bakery)["balance"] == balance
+
+    # A bill is entered only after its set-off is booked.
+    pair.bakery.run_command("invoice", "Mill", "B-late", "30")
+    wait_until("the bill is set off", lambda: not pair.bakery.list_open_amounts(mill, "receivable"))
+    pair.network.advance_day()
+    expect_success(mill)
+    assert books.sum_lines(["party.name", "=", "Bakery"], ["account", "=", books.accounts["payable"]]) == 30
+    books.post_invoice("Bakery", Decimal(30), pair.network.today - timedelta(days=1), "B-late")
+    pair.check_books()
+
+    # A credit note and an unapplied receipt lower the debt. The receipt's text only resembles a reference.
+    books.post_invoice("Bakery", Decimal(-7), pair.network.today)
+    books.post_transfer("Bakery", Decimal(8), pair.network.today, description="SO-2027/15 1")
+    open_amounts, balance = (
+        books.list_open_amounts("Bakery", "out"),
+        Decimal(mill.get_trustline(pair.bakery)["balance"]),
+    )
+    expect_success(mill)
+    assert Decimal(mill.get_trustline(pair.bakery)["balance"]) == balance - 15
+    assert books.list_open_amounts("Bakery", "out") == open_amounts
+
+    # The period of a notice is closed before it is booked.
+    pair.set_off_invoices(40)
+    periods = books.list_records("account.period", "end_date", ["start_date", "<", pair.network.today])
+    for period in periods:
+        books.call_model("account.period.close", [period["id"]])
+    expect_success(mill)
+    assert books.list_set_offs()[-1]["date"] == periods[-1]["end_date"] + timedelta(days=1)
+    assert (
+        books.sum_lines(["party.name", "=", "Bakery"])
+        == balance - 55
+        == Decimal(mill.get_trustline(pair.bakery)["balance"])
+    )
 
     # Files continue where the connector has ended.
     export = ["export", "odoo", "--from", str(pair.network.today), "--allow-provisional"]

@@ -25,6 +25,8 @@ def encode_value(value: date | Decimal) -> dict[str, Any]:
 
 
 def decode_value(value: dict[str, Any]) -> object:
+    if value.get("__class__") == "date":
+        return date(value["year"], value["month"], value["day"])
     return Decimal(value["decimal"]) if value.get("__class__") == "Decimal" else value
 
 
@@ -87,12 +89,14 @@ class Books:
         self.call_model("account.invoice.post", ids)
         return supplier_number or str(self.call_model("account.invoice.read", ids, ["number"])[0]["number"])
 
-    def post_transfer(self, party_name: str, amount: Decimal, day: date, number: str | None = None) -> None:
+    def post_transfer(
+        self, party_name: str, amount: Decimal, day: date, number: str | None = None, description: str = ""
+    ) -> None:
         """Books a receipt, or with a negative `amount` a payment, and applies it to the invoice with `number`."""
         party, account = self.get_party(party_name)[0], self.accounts["receivable" if amount > 0 else "payable"]
         debit, credit = max(amount, Decimal(0)), max(-amount, Decimal(0))
         lines = [
-            {"account": account, "party": party, "debit": credit, "credit": debit},
+            {"account": account, "party": party, "debit": credit, "credit": debit, "description": description},
             {"account": self.accounts["BANK"], "debit": debit, "credit": credit},
         ]
         period = self.find_id("account.period", ["start_date", "<=", day], ["end_date", ">=", day])
@@ -123,7 +127,7 @@ class Books:
         return sum((line["debit"] - line["credit"] for line in lines), Decimal(0))
 
     def list_set_offs(self) -> list[dict[str, Any]]:
-        return self.list_records("account.move", "description state", ["journal.code", "=", "SO"])
+        return self.list_records("account.move", "date description state", ["journal.code", "=", "SO"])
 
 
 @contextmanager

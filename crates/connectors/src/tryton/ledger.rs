@@ -121,8 +121,12 @@ impl Ledger {
         let domain = json!([company, ["OR", ["state", "=", "posted"], closed]]);
         let fields = "type number reference state account party.name party.code currency.code invoice_date lines_to_pay \
                       payment_lines";
-        let account_search =
-            [json!([company, ["type.receivable", "=", true]]), 0.into(), json!(null), json!([["id", "ASC"]])];
+        let account_search = [
+            json!([company, ["type.receivable", "=", true], ["active", "in", [true, false]]]),
+            0.into(),
+            json!(null),
+            json!([["id", "ASC"]]),
+        ];
         Ok(Self {
             lines: lines.into_iter().map(|line| (line.id, line)).collect(),
             invoices: session.list_records("account.invoice", domain, fields)?,

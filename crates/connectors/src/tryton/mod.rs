@@ -155,13 +155,19 @@ impl Tryton {
         match (invoice, &ids[..]) {
             (Some(invoice), _) => Ok([invoice.account, invoice.party.id]),
             (None, &[id]) => {
-                let field = if line.direction == Direction::Receivable {
-                    "account_receivable_used"
-                } else {
-                    "account_payable_used"
+                let field =
+                    if line.direction == Direction::Receivable { "account_receivable" } else { "account_payable" };
+                let read_account = |model, id: u64, field: &str| -> Result<Option<u64>> {
+                    Ok(self.session.call_model::<Value>(model, "read", &[json!([id]), json!([field])])?[0][field]
+                        .as_u64())
                 };
-                let party: Value = self.session.call_model("party.party", "read", &[json!([id]), json!([field])])?;
-                Ok([serde_json::from_value(party[0][field].clone())?, id])
+                let default_account = read_account("account.configuration", 1, &format!("default_{field}"))?;
+                let account = read_account("party.party", id, field)?.or(default_account);
+                Ok([
+                    account
+                        .ok_or_else(|| ConnectorError(format!("{:?} has no {field} in Tryton", booking.peer_name)))?,
+                    id,
+                ])
             }
             _ => Err(ConnectorError(format!(
                 "{} parties match {:?}; give its trustline the code of its party as the account code",

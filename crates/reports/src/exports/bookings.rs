@@ -73,8 +73,11 @@ pub fn sum_lines<'a>(lines: impl IntoIterator<Item = &'a BookingLine>) -> BTreeM
 
 /// Returns the part of `reference` that names its trustline, and its entry, unless it is no reference.
 pub fn parse_reference(reference: &str) -> Option<(&str, u64)> {
-    let (number, sequence) = reference.strip_prefix("SO-").and(reference.split_once('/'))?;
-    Some((number.trim_end_matches(|character: char| character.is_ascii_digit()), sequence.parse().ok()?))
+    let (number, sequence) = reference.split_once('/')?;
+    let prefix = number.trim_end_matches(|character: char| character.is_ascii_digit());
+    // Sales orders have similar numbers.
+    let id = prefix.strip_prefix("SO-")?.strip_suffix('-')?;
+    (id.len() == 12 && id.bytes().all(|byte| byte.is_ascii_hexdigit())).then_some((prefix, sequence.parse().ok()?))
 }
 
 impl SetOffExports {
@@ -184,7 +187,8 @@ fn read_lines(reader: &mut PaymentReader, row: &NoticeRow) -> Result<Vec<Booking
     let lines = payments.map(|payment| BookingLine {
         reference: format!("{}/{}", payment.notice_number, row.get_last_sequence()),
         direction: payment.direction,
-        document_number: payment.document_number,
+        // Programs strip the spaces around a text.
+        document_number: payment.document_number.trim().into(),
         amount: payment.amount,
     });
     Ok(lines.collect())
