@@ -44,3 +44,12 @@ The day in the file's name makes a copied old file harmless. A cut at a row's en
 
 ## Credentials
 Local settings go into backups and to the holders, so the settings are a private file. It has no progress, so losing it costs one new set-up.
+
+## What the real server showed
+- Only administrators may run the wizard that reconciles lines, unless its action gets a group. Tests as `admin` would have hidden that.
+- A party's `account_payable_used` is no field, so the default comes from `account.configuration`.
+- Every line that began like `SO-2027/15` first counted as a set-off, and was applied to an invoice. A reference now needs the trustline's 12 digits.
+- An announced payment that a statement has closed lowers the clearable amount until five days after P. In the test's month, that left one edge with
+  0.00 of 1,916.73 clearable on the Tuesday after a payment run. It is the ledger's rule, and is unchanged.
+
+The month has 18,120.15 of invoices: 9,098.30 are set off, 4,853.06 paid and 4,168.79 open, in the books and on the nodes.
