@@ -66,6 +66,18 @@ Pairs of `hubs` until 99%, at the same time on five cores each and one disk, bes
 
 The CPU time of a whole run barely falls: the harness stops seconds after the target, and the cheaper build lifts more small amounts until then.
 
+## What it costs elsewhere
+
+| One run each, without and with deferral | Day score | Lift hops | Signatures a hop | Frames a trustline |
+|---|---|---|---|---|
+| A simulated working day of `hubs --traffic-sigma 2`, 500 firms, seed 9251 | 98.3, 98.4 | 72,600, 71,400 | 4.28, 3.20 | 1,454, 1,403 |
+| The same of `uniform` | 97.2, 97.3 | 106,700, 106,600 | 4.19, 2.96 | 1,330, 1,318 |
+
+Two pairs of 500 real processes cleared a backlog beside 100 invoices a second. The invoices' p99 was 66 and 18 ms without deferral, and 24 and 21 ms with it. Those runs took
+61 and 57 s of CPU time against 49 and 46 s, and 4.7 and 4.6 s to 90% against 12.1 and 4.1 s. They had 1 and 39 aborted lifts against 96 and 86, which is not traced.
+
+Of the campaign's 15,000 seeds from 410,000,000, one missed P5 before and after, and one found the bug below. After its fix, 7,500 seeds from 420,000,000 passed.
+
 ## Safety
 
 Each deferral is a delay of a message or of the sequencer's reaction to one, which the rules allow on any link. No verdict, deadline or entry has changed, and every

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
+use rayon::prelude::*;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::discovery::{Batch, DiscoveryMessage, Estimates, Magnitude, RouteId};
 use sinbrook_protocol::wire::Message;
@@ -17,7 +18,7 @@ use sinbrook_simulator::simulator::{
 use crate::debt_graph::*;
 use crate::invariants::{REST_TIMEOUT, compute_optimum};
 use crate::support::{DEBT, HOUR, LIMIT, MINUTE, SECOND, SimulationExt};
-use crate::workloads::{build_options, simulate_workload};
+use crate::workloads::build_options;
 
 const LOOPBACK: Duration = Duration::from_micros(200);
 const MAX_AMOUNT: Amount = Amount(100_000);
@@ -371,14 +372,30 @@ fn invoice_during_a_batch_of_one_loop_gets_its_longer_loop() {
     }
 }
 
-#[test]
-fn burst_of_invoices_clears_within_140_seconds_of_its_end() {
+/// Returns whether 90% of a burst of 30 s among 100 firms is cancelled within 140 s of its end.
+fn is_burst_cleared_in_time(seed: u64) -> bool {
     let options = GenerateOptions {
         backlog_per_firm: 0.0,
         live_rate: Some(20.0),
         live_seconds: 30,
         ..build_options(Shape::Uniform, 100)
     };
-    let report = simulate_workload(&options, 1);
-    assert!(report.score.seconds_to_90_percent.is_some_and(|seconds| seconds < 140.0), "{report}");
+    let (workload, options) = (generate_workload(&options).unwrap(), Options { seed, ..Options::default() });
+    let report = run_workload(&workload, options, REST_TIMEOUT, |_| ()).unwrap();
+    assert!(report.is_success() && report.silence.is_some(), "{report}");
+    report.score.seconds_to_90_percent.is_some_and(|seconds| seconds < 140.0)
+}
+
+#[test]
+fn burst_of_invoices_clears_within_140_seconds_of_its_end_with_most_seeds() {
+    assert!((0..12).into_par_iter().filter(|&seed| is_burst_cleared_in_time(seed)).count() >= 9);
+}
+
+#[test]
+#[should_panic(expected = "bug 7101")]
+fn burst_of_invoices_clears_within_140_seconds_of_its_end_with_every_seed() {
+    assert!(
+        (0..128).into_par_iter().all(is_burst_cleared_in_time),
+        "bug 7101: the burst waits for the end of the hold"
+    );
 }
