@@ -65,7 +65,7 @@ pub struct RunArguments {
     /// The last due date. An invoice without one is due on its issue date
     #[arg(long, value_name = "YYYY-MM-DD")]
     due_by: Date,
-    /// The day on which the bank is to pay [default: today]
+    /// The day on which the bank is to pay, up to 3 days ahead [default: today]
     #[arg(long, value_name = "YYYY-MM-DD")]
     execution_date: Option<Date>,
     /// Pay only this supplier; may be repeated

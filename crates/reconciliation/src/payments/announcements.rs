@@ -1,17 +1,18 @@
 //! What the log shows of this firm's payments to a supplier.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use sinbrook_formats::run_references::find_run_reference;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{
-    BankDetails, CreditOrigin, Document, DocumentBody, DocumentKey, DocumentKind, HoldReason, PendingRecord, Position,
-    Side, TrustlineState,
+    BankDetails, CreditOrigin, Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, HoldReason, Item,
+    PendingRecord, Position, Side, TrustlineState,
 };
 use sinbrook_reports::payment_file::PaidInvoice;
 use utoipa::ToSchema;
 
+use super::statement::MAX_TRANSFER_DAYS;
 use super::{Account, AccountLog, OmissionCause};
 
 /// Starts the number of each document with bank details.
@@ -36,6 +37,14 @@ pub(super) struct ReportedPayment {
     pub invoices: Vec<String>,
     /// The part of `amount` that exceeds those invoices.
     pub unnamed_amount: Amount,
+}
+
+/// The ledger's bounds keep a part that this firm has paid, and the peer has not booked, only until something else lowers
+/// its invoice (bugs 7652 and 7654). This has those other amounts, by the number of the invoice.
+pub(super) struct LaterDecreases {
+    /// This firm's payments that its list of payables may lack.
+    unlisted_payments: BTreeMap<Option<String>, Amount>,
+    credit_notes: BTreeMap<Option<String>, Amount>,
 }
 
 /// Returns the reference of the run's payment that `record` reports.
@@ -135,50 +144,130 @@ impl Account<'_> {
         payments
     }
 
-    /// Returns what this firm's announcements after the entry `first_sequence` exceed the payments by which the peer has
-    /// ended them. A payment of one cent ends one too, and must not make its invoices payable again.
+    /// Returns this firm's announcements after the entry `sequence` that it has not released.
+    pub(super) fn list_later_announcements(&mut self, sequence: u64) -> Vec<DocumentRecord> {
+        let mut records = self.list_later_records(self.view.side, DocumentKind::Hold, sequence);
+        records.retain(|DocumentRecord { document, .. }| {
+            matches!(document.body, DocumentBody::Hold { reason: HoldReason::Payment, .. })
+                && !self.is_released(&document.number)
+        });
+        records
+    }
+
+    /// Returns what the `announcements` of `bills` exceed the payments by which the peer has ended them. A payment of one
+    /// cent or of other invoices ends one too, and must not make its invoices payable again.
     pub(super) fn list_short_confirmations(
         &mut self,
-        first_sequence: u64,
+        announcements: &[DocumentRecord],
         bills: &BTreeSet<&str>,
     ) -> Vec<ReportedPayment> {
-        let mut announcements = self.list_later_documents(DocumentKind::Hold, first_sequence);
-        announcements.retain(|hold| {
-            matches!(hold.body, DocumentBody::Hold { reason: HoldReason::Payment, .. })
-                && hold.get_named_invoices().iter().any(|number| bills.contains(number.as_str()))
-        });
-        let (mut payments, mut shortfalls) = (None, Vec::new());
-        for hold in announcements {
-            let confirmed_amount = match self.find_own_document(DocumentKind::Release, &hold.number) {
-                Some(Document { body: DocumentBody::Acknowledgement { payment, .. }, .. }) => {
-                    Some(self.find_peer_amount(DocumentKind::Payment, &payment))
+        let (peer, mut bank_payments, mut shortfalls) = (self.view.side.get_opposite(), None, Vec::new());
+        let first_sequence = announcements.iter().map(|record| record.sequence).min().unwrap_or_default();
+        for DocumentRecord { document: hold, sequence, .. } in announcements {
+            let invoices = hold.get_named_invoices();
+            if !invoices.is_empty() && !invoices.iter().any(|number| bills.contains(number.as_str())) {
+                continue;
+            }
+            let payments = match self.find_own_document(DocumentKind::Release, &hold.number) {
+                Some(Document { body: DocumentBody::Acknowledgement { payment: number, .. }, .. }) => {
+                    let record =
+                        self.log.find_document(&DocumentKey { issuer: peer, kind: DocumentKind::Payment, number });
+                    // A payment that neither quotes the announcement nor names an invoice skips the announced ones.
+                    let payment = record.filter(|record| record.sequence > *sequence).map(|record| record.document);
+                    Vec::from_iter(payment.filter(|payment| !payment.get_named_invoices().is_empty()))
                 }
-                Some(ending) => ending.get_amount(),
-                None if self.state.get_hold_amount(self.view.side, &hold.number, self.log) > Amount::ZERO => None,
-                // The index of releases lacks bank rows. If none quotes it, a statement has ended it, and bounds its invoices.
-                None => (payments
-                    .get_or_insert_with(|| self.list_later_documents(DocumentKind::Payment, first_sequence)))
-                .iter()
-                .filter(|payment| payment.get_announcement() == Some(&hold.number))
-                .filter_map(Document::get_amount)
-                .reduce(|sum, amount| sum + amount),
+                Some(payment) => vec![payment],
+                None if self.state.get_hold_amount(self.view.side, &hold.number, self.log) > Amount::ZERO => continue,
+                // The index of releases lacks bank rows.
+                None => {
+                    let records = bank_payments
+                        .get_or_insert_with(|| self.list_later_records(peer, DocumentKind::Payment, first_sequence));
+                    let payments = records.iter().map(|record| &record.document);
+                    let payments = payments.filter(|payment| payment.get_announcement() == Some(&hold.number));
+                    match Vec::from_iter(payments.cloned()) {
+                        // A posted day has ended it, and bounds its invoices.
+                        payments if payments.is_empty() => continue,
+                        payments => payments,
+                    }
+                }
             };
-            shortfalls.extend(hold.get_amount().zip(confirmed_amount).map(|(announced, confirmed)| ReportedPayment {
-                cause: OmissionCause::ShortConfirmation,
-                amount: announced - confirmed,
-                invoices: hold.get_named_invoices().into(),
-                unnamed_amount: Amount::ZERO,
-            }));
+            let confirmed_amount = payments.iter().map(|payment| self.get_confirmed_amount(payment, invoices)).sum();
+            let amount = (hold.get_amount().unwrap_or_default() - confirmed_amount).max(Amount::ZERO);
+            let unnamed_amount = if invoices.is_empty() { amount } else { Amount::ZERO };
+            let cause = OmissionCause::ShortConfirmation;
+            shortfalls.push(ReportedPayment { cause, amount, invoices: invoices.into(), unnamed_amount });
         }
         shortfalls
     }
 
-    /// Returns this firm's holds, or the peer's payments, that follow the entry `sequence`.
-    fn list_later_documents(&mut self, kind: DocumentKind, sequence: u64) -> Vec<Document> {
-        let issuer = if kind == DocumentKind::Hold { self.view.side } else { self.view.side.get_opposite() };
+    /// Returns the part of `payment` that cannot have paid other invoices than those of an announcement of `invoices`.
+    fn get_confirmed_amount(&mut self, payment: &Document, invoices: &[String]) -> Amount {
+        let others =
+            payment.get_named_invoices().iter().filter(|item| !invoices.is_empty() && !invoices.contains(item));
+        let other_amount = others.map(|number| self.find_peer_amount(DocumentKind::Invoice, number)).sum();
+        (payment.get_amount().unwrap_or_default() - other_amount).max(Amount::ZERO)
+    }
+
+    /// Returns the documents of `issuer` and `kind` that follow the entry `sequence`.
+    pub(super) fn list_later_records(
+        &mut self,
+        issuer: Side,
+        kind: DocumentKind,
+        sequence: u64,
+    ) -> Vec<DocumentRecord> {
         let numbers = self.log.list_numbers(issuer, kind, "", usize::MAX).into_iter();
         let keys =
             numbers.filter(|(_, other)| *other > sequence).map(|(number, _)| DocumentKey { issuer, kind, number });
-        keys.filter_map(|key| Some(self.log.find_document(&key)?.document)).collect()
+        keys.filter_map(|key| self.log.find_document(&key)).collect()
+    }
+
+    /// Returns what the ledger's bounds on the peer's invoices lack, from the entries after `sequence`.
+    pub(super) fn read_later_decreases(
+        &mut self,
+        state: &TrustlineState,
+        announcements: &[DocumentRecord],
+        sequence: u64,
+    ) -> LaterDecreases {
+        let (debtor, creditor) = (self.view.side, self.view.side.get_opposite());
+        let listed_day = state.get_account(creditor).statements[debtor].map(|header| header.posted_through);
+        let debits = self.list_later_records(debtor, DocumentKind::PendingCredit, sequence);
+        let is_unlisted = |record: &&DocumentRecord| match &record.document.body {
+            // The day of a debit has the duration of a transfer added. A list may be made before its day ends.
+            DocumentBody::PendingCredit(credit) => {
+                credit.origin == CreditOrigin::OwnDebit && Some(credit.day.add_days(-MAX_TRANSFER_DAYS)) >= listed_day
+            }
+            _ => Some(record.booked_at.get_date().add_days(MAX_TRANSFER_DAYS)) > listed_day,
+        };
+        LaterDecreases {
+            unlisted_payments: sum_by_invoice(announcements.iter().chain(&debits).filter(is_unlisted)),
+            credit_notes: sum_by_invoice(&self.list_later_records(creditor, DocumentKind::CreditNote, sequence)),
+        }
+    }
+}
+
+/// Counts each of `records` in full against each invoice that it names, or else against `None`.
+fn sum_by_invoice<'a>(records: impl IntoIterator<Item = &'a DocumentRecord>) -> BTreeMap<Option<String>, Amount> {
+    let mut sums = BTreeMap::new();
+    for DocumentRecord { document, .. } in records {
+        let numbers = document.get_named_invoices();
+        for number in numbers.iter().cloned().map(Some).chain(numbers.is_empty().then_some(None)) {
+            *sums.entry(number).or_default() += document.get_amount().unwrap_or_default();
+        }
+    }
+    sums
+}
+
+impl LaterDecreases {
+    /// Lowers the bounds of `item`, which is the invoice with `number`.
+    pub fn lower_bounds(&self, number: &str, item: &mut Item) {
+        let get_sum = |sums: &BTreeMap<_, Amount>, key: &Option<String>| sums.get(key).copied().unwrap_or_default();
+        let key = Some(number.to_owned());
+        let unlisted_amount = get_sum(&self.unlisted_payments, &key) + get_sum(&self.unlisted_payments, &None)
+            - item.sum_shares(|hold| hold.reason == HoldReason::Payment);
+        let booked_amount = unlisted_amount.min(item.ceiling - item.remainder).max(Amount::ZERO);
+        if let Some(limits) = &mut item.limits {
+            limits.payable = limits.payable.map(|payable| payable - booked_amount);
+            limits.debited += get_sum(&self.credit_notes, &key);
+        }
     }
 }

@@ -41,7 +41,7 @@ pub enum OmissionCause {
     NotPayable,
     #[error("a payment or a credit note is reported, and not booked yet")]
     PendingCredit,
-    #[error("you have paid it, but the supplier has confirmed less")]
+    #[error("you have paid it, but the supplier has confirmed less, or booked the money to other invoices")]
     ShortConfirmation,
     #[error("your credit with the supplier covers it")]
     Credit,
@@ -165,18 +165,23 @@ impl Account<'_> {
         let needs_finalization = final_items != due_items;
         let find_sequence = |number: &String| Some(self.find_own_record(DocumentKind::Hold, number)?.sequence);
         let run_holds = Vec::from_iter(selection.references.iter().filter_map(find_sequence));
+        let mut earlier_announcements = self.list_later_announcements(first_sequence);
+        earlier_announcements.retain(|record| !selection.released.contains(&record.document.number));
+        let decreases = self.read_later_decreases(&state, &earlier_announcements, first_sequence);
         let mut drafts = Vec::new();
         for (number, sequence) in self.log.list_numbers(creditor, DocumentKind::Invoice, "", usize::MAX) {
             if let Some(item) = due_items.get(&sequence)
                 && let Some(record) =
                     self.log.find_document(&DocumentKey { issuer: creditor, kind: DocumentKind::Invoice, number })
             {
-                drafts.push(build_draft(record, item, final_items.remove(&sequence), &run_holds));
+                let mut final_item = final_items.remove(&sequence);
+                final_item.iter_mut().for_each(|item| decreases.lower_bounds(&record.document.number, item));
+                drafts.push(build_draft(record, item, final_item, &run_holds));
             }
         }
         drafts.sort_by_key(|draft| (draft.bill.due_date, draft.sequence));
         let numbers = drafts.iter().map(|draft| draft.bill.number.as_str()).collect();
-        let mut reports = self.list_short_confirmations(first_sequence, &numbers);
+        let mut reports = self.list_short_confirmations(&earlier_announcements, &numbers);
         reports.extend(self.list_pending_payments(&state));
         omit_reported_amounts(&mut drafts, &state, debtor, &reports);
         let announced_amount: Amount = drafts.iter().map(|draft| draft.announced_amount).sum();
@@ -273,9 +278,13 @@ fn omit_reported_amounts(drafts: &mut [DraftBill], state: &TrustlineState, debto
     }
     let account = state.get_account(debtor.get_opposite());
     let own_credit = account.statements[debtor].map(|header| header.credit).unwrap_or_default();
+    let sum_reports = |cause| {
+        (cause, reports.iter().filter(|report| report.cause == cause).map(|report| report.unnamed_amount).sum())
+    };
     let mut unnamed_amounts = [
         (OmissionCause::Credit, account.credit.max(own_credit)),
-        (OmissionCause::PendingCredit, reports.iter().map(|report| report.unnamed_amount).sum()),
+        sum_reports(OmissionCause::PendingCredit),
+        sum_reports(OmissionCause::ShortConfirmation),
         // What is still provisional is reserved by a restore, which may abort.
         (OmissionCause::OpenLift, state.get_reserved_amount(debtor) + state.get_provisional_amount(debtor)),
     ];

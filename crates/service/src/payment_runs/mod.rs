@@ -10,6 +10,7 @@ mod records;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use jiff::civil::Date;
 use jiff::{Timestamp, ToSpan};
@@ -31,8 +32,11 @@ use self::records::RunRecord;
 pub use self::records::{RunState, RunSummary};
 use crate::{ErrorCode, PageQuery, Service, ServiceError};
 
-/// A later execution date is probably mistyped, and would keep the bills out of set-offs for that long.
-const MAX_EXECUTION_DAYS: i32 = 30;
+/// The ledger takes a posted day five days after an announcement to have its money. This leaves two days for the
+/// transfer, and lets a run on Friday pay on Monday.
+const MAX_EXECUTION_DAYS: i32 = 3;
+/// An absent holder is replaced after three days, and may be the only one that has the file of a run.
+const MAX_RESUME_AGE: Duration = Duration::from_hours(48);
 
 /// Selects the bills of a run.
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -40,7 +44,7 @@ const MAX_EXECUTION_DAYS: i32 = 30;
 pub struct RunRequest {
     /// The last due date. An invoice without one is due on its issue date.
     pub due_by: Date,
-    /// The day on which the bank is to pay, up to 30 days ahead. The default is today, in UTC.
+    /// The day on which the bank is to pay, up to 3 days ahead. The default is today, in UTC.
     pub execution_date: Option<Date>,
     /// Pays only these suppliers. With the amounts of a preview, an invoice that arrives later cannot raise a payment.
     pub suppliers: Option<Vec<SelectedSupplier>>,
@@ -187,18 +191,20 @@ impl Service {
         Ok(RunRecord { summary, request_id: request.request_id.clone(), targets: Vec::new() })
     }
 
-    /// Returns an incomplete run that has never had a file. An old disk shows a finished run as incomplete too, so the node
-    /// must not have been restored since, and a holder, or else each supplier, must have compared the disk. The caller has started a plan.
+    /// Returns an incomplete run that has never had a file. An old disk shows a finished run as incomplete too, and its logs
+    /// may be complete, so each holder must have compared the disk. The caller has started a plan.
     async fn find_interrupted_run(&self, runs: &[RunRecord]) -> Option<RunRecord> {
         let run = runs.iter().find(|run| run.summary.state == RunState::Incomplete)?;
         self.engine.store_decisions().await;
-        let (created_at, ids) = (run.summary.created_at, run.targets.clone());
+        let created_at = run.summary.created_at;
+        let is_recent = created_at > to_timestamp(read_wall_clock() - MAX_RESUME_AGE);
         let has_current_disk = move |node: &Node| {
             let holders = node.get_recovery_status().holders;
             !is_restored_since(node, created_at)
-                && (holders.iter().any(|holder| holder.is_current) || holders.is_empty() && have_caught_up(node, &ids))
+                && !holders.is_empty()
+                && holders.iter().all(|holder| holder.is_current)
         };
-        self.engine.read_uncommitted(has_current_disk).await.then(|| run.clone())
+        (is_recent && self.engine.read_uncommitted(has_current_disk).await).then(|| run.clone())
     }
 
     /// Returns a page of the runs, newest first.

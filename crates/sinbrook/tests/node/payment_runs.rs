@@ -16,7 +16,7 @@ use crate::answers::{list_field, stop_peer};
 use crate::data_directory::{read_files, reset_directory};
 use crate::disk_faults::DiskFaults;
 use crate::recovery::{has_attention_item, store_record, take_ledger};
-use crate::rollbacks::{wait_for_question, wait_until_recovered};
+use crate::rollbacks::wait_until_recovered;
 use crate::support::{TestNode, get_error, open_trustline, wait_for_agreement, wait_until};
 
 const IBAN: &str = "DE89370400440532013000";
@@ -269,28 +269,91 @@ fn lost_or_old_disk_pays_no_bill_again() {
     }
 }
 
+/// Stops `supplier`, and kills `payer` while its run waits for that announcement, once `has_started`.
+fn interrupt_run(payer: &mut TestNode, supplier: &TestNode, has_started: impl Fn(&TestNode) -> bool) {
+    supplier.send_signal(Signal::STOP);
+    std::thread::scope(|scope| {
+        scope.spawn(|| post_run(payer).ok());
+        wait_until("the run has started", || has_started(payer));
+        payer.send_signal(Signal::KILL);
+    });
+    payer.wait_for_exit();
+}
+
+fn wait_for_holders(node: &TestNode, holder_count: usize) {
+    wait_until("the holders have the record", || {
+        let status: Value = node.client.post("/v1/recovery/store", &()).unwrap();
+        status["holders"].as_array().unwrap().iter().filter(|holder| holder["current"] == true).count() == holder_count
+    });
+}
+
+/// The disk of an interrupted run is also an old disk of a finished one, which any one holder may be alone to know.
+#[test]
+fn resumes_an_interrupted_run_only_after_all_holders_have_answered() {
+    for holder_count in [0, 2] {
+        let mut bakery = TestNode::create("Bakery");
+        bakery.config.recovery_holder_count = Some(holder_count);
+        let (bakery, mill, id) = &mut launch_firms(bakery);
+        let mut farm = TestNode::launch("Farm");
+        let farm_id = add_supplier(bakery, &farm);
+        farm.post_invoice(farm_id, "F-1", "9").unwrap();
+        wait_for_agreement(bakery, &farm, farm_id);
+        wait_for_holders(bakery, holder_count);
+        interrupt_run(bakery, &farm, |_| mill.get_trustline(*id).unwrap().peer.held > Amount::ZERO);
+        farm.stop(Signal::KILL);
+        if holder_count == 0 {
+            farm.start();
+        }
+        bakery.start();
+        wait_for_agreement(bakery, mill, *id);
+        let run_id = list_field(bakery, "/v1/payment-runs", "id")[0].as_str().unwrap().to_owned();
+        if holder_count == 0 {
+            wait_for_agreement(bakery, &farm, farm_id);
+        }
+        let request = json!({"due_by": format_day(0), "suppliers": [{"trustline_id": id, "max_amount": "150"}]});
+        let result: RunResult = bakery.client.post("/v1/payment-runs", &request).unwrap();
+        assert!(result.run.is_none(), "{holder_count} holders: {}", describe_result(&result));
+        if holder_count == 0 {
+            bakery.run_json(&["cancel-payment", &run_id, "--yes"]);
+        } else {
+            farm.start();
+        }
+        wait_for_agreement(bakery, &farm, farm_id);
+        wait_for_holders(bakery, holder_count);
+        assert_eq!(make_run(bakery), "159.00");
+    }
+}
+
+#[test]
+fn refuses_an_execution_date_after_which_the_money_arrives_too_late() {
+    let (bakery, ..) = &launch_firms(TestNode::create("Bakery"));
+    let request = json!({"due_by": format_day(0), "execution_date": format_day(5)});
+    assert_eq!(get_error(bakery.client.post::<Value>("/v1/payment-runs", &request)), (422, "invalid".into()));
+}
+
 #[test]
 fn old_disk_does_not_resume_a_run_whose_file_it_has_lost() {
     let mut bakery = TestNode::create("Bakery");
-    bakery.config.recovery_holder_count = Some(0);
+    bakery.config.recovery_holder_count = Some(1);
+    bakery.save_config_and_start();
+    let holder = TestNode::launch("Farm");
+    open_trustline(&bakery, &holder);
+    wait_for_holders(&bakery, 1);
+    bakery.stop(Signal::TERM);
     let (bakery, mill, id) = &mut launch_firms(bakery);
-    mill.send_signal(Signal::STOP);
-    std::thread::scope(|scope| {
-        scope.spawn(|| post_run(bakery).ok());
-        wait_until("the run has started", || list_field(bakery, "/v1/payment-runs", "state")[0] == "incomplete");
-        bakery.send_signal(Signal::KILL);
-    });
-    bakery.wait_for_exit();
+    interrupt_run(bakery, mill, |payer| list_field(payer, "/v1/payment-runs", "state")[0] == "incomplete");
     let old_files = read_files(bakery);
     mill.send_signal(Signal::CONT);
     bakery.start();
     wait_for_agreement(bakery, mill, *id);
+    wait_for_holders(bakery, 1);
     let run_id = post_run(bakery).unwrap().run.unwrap().id;
 
+    drop(holder);
     bakery.stop(Signal::KILL);
     reset_directory(bakery, &old_files);
     bakery.start();
-    wait_for_question(bakery);
+    wait_until("the rollback is detected", || has_attention_item(bakery, "restored"));
     assert_eq!(get_error(post_run(bakery).map(drop)), (503, "catching_up".into()));
     bakery.run_json(&["clearing", "on"]);
     wait_for_agreement(bakery, mill, *id);

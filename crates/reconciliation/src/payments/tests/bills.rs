@@ -5,6 +5,19 @@ use super::*;
 const SUPPLIER: Side = Side::Follower;
 const REFERENCE: &str = "SBK123456789000001";
 
+/// Returns a statement that has all of A and C, and `open_of_b`.
+fn build_statement(
+    list: ItemList,
+    posted_through: sinbrook_protocol::Date,
+    credit: Amount,
+    open_of_b: Amount,
+) -> DocumentBody {
+    let header = StatementHeader { list, posted_through, set_offs_through: 0, credit, next_payment_run: None };
+    let rows = [("A", Amount(10_000)), ("B", open_of_b), ("C", Amount(30_000))];
+    let rows = rows.map(|(invoice, open)| StatementRow { invoice: invoice.into(), open });
+    Statement::build_documents("S", header, rows.into()).unwrap().remove(0).body
+}
+
 /// Runs a step of the supplier, of a lift, or of [`Mill::run_step`]. `queued` stays in the outbox.
 fn run_bill_step(mill: &mut Mill, step: &str, queued: &mut Vec<Document>) {
     let (step, is_queued) = step.strip_prefix("queued ").map_or((step, false), |step| (step, true));
@@ -16,7 +29,8 @@ fn run_bill_step(mill: &mut Mill, step: &str, queued: &mut Vec<Document>) {
     let (day, invoice) = (to_protocol_date(parse_day("14")), invoices.first().cloned());
     let build_pending = |origin| {
         let (invoices, text) = (invoices.clone(), reference.clone());
-        DocumentBody::PendingCredit(PendingCredit { amount, day: day.add_days(1), invoices, origin, text })
+        let day = day.add_days(if origin == CreditOrigin::OwnDebit { 6 } else { 1 });
+        DocumentBody::PendingCredit(PendingCredit { amount, day, invoices, origin, text })
     };
     let units = amount.0 / 100;
     let (issuer, body) = match words[0] {
@@ -39,6 +53,13 @@ fn run_bill_step(mill: &mut Mill, step: &str, queued: &mut Vec<Document>) {
         }
         "confirm" => (SUPPLIER, DocumentBody::Transfer { amount, invoices, announcement: reference, value_date: None }),
         "book" => (SUPPLIER, DocumentBody::BankPayment { amount, invoices, announcement: reference, value_date: day }),
+        "acknowledge" => {
+            (SUPPLIER, DocumentBody::Acknowledgement { announcement: REFERENCE.into(), payment: words[1..].join(" ") })
+        }
+        "post" => {
+            mill.firm.today = parse_day(words[1]);
+            (SUPPLIER, DocumentBody::PostedThrough { day: to_protocol_date(mill.firm.today), first_day: None })
+        }
         "bank" => (SUPPLIER, DocumentBody::Source { source: Source::Bank, posted_through: Some(day.add_days(-1)) }),
         "import" => {
             let (issue_date, is_listed, due_date, open, exclusion) = (day.add_days(-13), false, None, None, None);
@@ -47,19 +68,24 @@ fn run_bill_step(mill: &mut Mill, step: &str, queued: &mut Vec<Document>) {
         }
         "attest" => (SUPPLIER, DocumentBody::PostedThrough { day, first_day: None }),
         "books" => (SUPPLIER, DocumentBody::Source { source: Source::Books, posted_through: None }),
-        "state-credit" => {
-            let (list, next_payment_run) = (ItemList::Receivables, None);
-            let header =
-                StatementHeader { list, posted_through: day, set_offs_through: 0, credit: amount, next_payment_run };
-            let rows = [("A", 10_000), ("B", 20_000), ("C", 30_000)];
-            let rows = rows.map(|(invoice, cents)| StatementRow { invoice: invoice.into(), open: Amount(cents) });
-            (SUPPLIER, Statement::build_documents("S", header, rows.into()).unwrap().remove(0).body)
+        "state-credit" => (SUPPLIER, build_statement(ItemList::Receivables, day, amount, Amount(20_000))),
+        "payables" => {
+            let day = to_protocol_date(mill.firm.today);
+            (OWN_SIDE, build_statement(ItemList::Payables, day, Amount::ZERO, amount))
         }
         _ => return mill.run_step(step).unwrap(),
     };
     let number = if ["announce", "release"].contains(&words[0]) { REFERENCE } else { step };
     let document = Document { number: number.into(), body };
     if is_queued { queued.push(document) } else { mill.issue_document(0, issuer, document).unwrap() }
+}
+
+fn run_bill_script(script: &str) -> (Mill, Vec<Document>) {
+    let (mut mill, mut queued) = (Mill::new(), Vec::new());
+    for step in ["bill A 100", "bill B 200", "bill C 300"].into_iter().chain(script.split_terminator("; ")) {
+        run_bill_step(&mut mill, step, &mut queued);
+    }
+    (mill, queued)
 }
 
 fn plan_bills(mill: &Mill, queued: &[Document], references: &[String]) -> BillPlan {
@@ -121,17 +147,47 @@ fn pays_only_what_nothing_else_pays() {
         ("announce 300 A B; confirm 300 REF", "C 300"),
         ("announce 300 A B; confirm 1 REF", "A 0 ShortConfirmation 99, B 0 ShortConfirmation 200, C 300"),
         ("bank; announce 200 B; book 1 REF", "A 100, B 0 ShortConfirmation 199, C 300"),
-        ("announce 100 A; confirm 100 C REF", "A 100, B 200, C 200"),
+        ("announce 50; confirm 1 REF", "A 50 ShortConfirmation 49, B 200, C 300"),
+        ("announce 100 A; confirm 100 C REF", "A 0 ShortConfirmation 100, B 200, C 200"),
+        ("announce 100 A; confirm 100; acknowledge confirm 100", "A 0 ShortConfirmation 100, B 100, C 300"),
+        ("confirm 60 B; announce 60 B; acknowledge confirm 60 B", "A 100, B 80 ShortConfirmation 60, C 300"),
+        ("announce 60 B; confirm 60 B; acknowledge confirm 60 B", "A 100, B 140, C 300"),
+        ("announce 60 B; confirm 60 REF", "A 100, B 140, C 300"),
+        ("payables 150; confirm 50 B", "A 100, B 150, C 300"),
+        ("payables 150; announce 150 B; confirm 150 REF", "A 100, B 0 NotPayable 50, C 300"),
+        ("payables 150; announce 150 B; release; confirm 50 B", "A 100, B 150, C 300"),
+        ("payables 150; debit 100 B; confirm 100 B; post 21", "A 100, B 50 NotPayable 50, C 300"),
+        ("payables 200; announce 450 C B; confirm 450 REF", "A 100, B 50"),
+        ("announce 150 B; confirm 150 REF; post 21; payables 50", "A 100, B 50, C 300"),
+        ("attest; announce 60 A; credit 40 A; post 21", "A 0 Announced 20 NotPayable 40, B 200, C 300"),
+        ("attest; announce 40 A; credit 60 A; post 21", "A 0 NotPayable 40, B 200, C 300"),
+        ("attest; credit 20 A; announce 50 A; confirm 50 REF", "A 30, B 200, C 300"),
     ] {
-        let (mut mill, mut queued) = (Mill::new(), Vec::new());
-        for step in ["bill A 100", "bill B 200", "bill C 300"].into_iter().chain(script.split_terminator("; ")) {
-            run_bill_step(&mut mill, step, &mut queued);
-        }
+        let (mill, queued) = run_bill_script(script);
         let plan = plan_bills(&mill, &queued, &[]);
         assert_eq!(describe_bills(&plan.bills), expected, "{script}");
         assert_eq!(plan.needs_finalization, script.contains("commit"), "{script}");
         check_announcements(&mill, &queued, plan);
     }
+}
+
+/// Checks that set-offs may pay only A and C.
+fn check_b_is_not_clearable(bug_number: u32, script: &str) {
+    let (mill, _) = run_bill_script(script);
+    let amount = mill.list_views()[0].state.get_clearable_amount(OWN_SIDE, mill.get_time());
+    assert_eq!(amount, Amount(40_000), "bug {bug_number}");
+}
+
+#[test]
+#[should_panic(expected = "bug 7652")]
+fn part_that_the_payables_show_as_paid_is_not_set_off_after_a_later_payment() {
+    check_b_is_not_clearable(7652, "payables 150; announce 150 B; confirm 150 REF");
+}
+
+#[test]
+#[should_panic(expected = "bug 7654")]
+fn announced_part_is_not_set_off_after_a_credit_note_for_the_rest() {
+    check_b_is_not_clearable(7654, "attest; announce 120 B; credit 80 B; post 21");
 }
 
 #[test]
