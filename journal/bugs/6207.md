@@ -1,15 +1,14 @@
 # 6207: Fresh seeds of the campaign that fail
 
-- **Status:** open.
-- **Found by:** seeds from 4,000,000 on commit a36d2237: 8,000 of seven sets, and 6,000 of the other three.
+- **Status:** six seeds were errors of the checks. The other three no longer fail, and are not explained.
+- **Found by:** 120,500 seeds from 4,000,000 and 5,000,000, of which 9 failed.
 
 | Set and seed | Failure | Cause |
 |---|---|---|
-| Past the deadlines, 4,007,087 | An unlocked edge commits, and nobody is split | A node aborts at its deadline, the next one unlocks, and the first loses its abort with its disk |
-| Lost directories with restores, 4,003,435 | A lift ends 14 s late | It ends 45 s after a node with an empty disk returns, which is when its owner confirms. Its holders were probably away, which the check does not count |
-| The same, 4,003,350 and 4,005,073; restores, 4,000,554 | 65 to 79% is cleared | Not traced |
+| Restores 4,000,554 and 5,000,458; within a week 5,005,341; lost directories with restores 4,003,350 | 65 to 89% is cleared | The check. The three that were traced have clocks up to 300 s apart, and get their debt near midnight. Restores wait for a cut-off, whose timer counts as idle. All four pass within the 10 minutes of P5 |
+| Past the deadlines, 4,007,087 | An unlocked edge commits, and nobody is split | The check. A node aborts at its deadline, the next one unlocks, and the first loses its abort with its disk. Refusing the commit would split the lift |
+| Lost directories with restores, 4,003,435 | A lift ends 14 s late | The check. The next node on the loop is restored, and its holders are away. It must not answer before them or its owner |
+| Lost directories, 4,005,073 and 5,003,273 | 65 to 79% is cleared; not silent | Unknown. Later changes gave them another course, and they pass |
+| Restores, 5,001,365 | Not silent in time | Unknown. A loop of 24 firms with hops of about 0.6 s was still planning after 6,500 plan messages in 400 s. It passes since the changes to the control of walks |
 
-After the second fix of 803, 4 of 46,500 seeds from 5,000,000 failed, none of them traced. Restores 5,000,458 and within a week 5,005,341 clear 89% and 76%.
-Restores 5,001,365 and lost directories within a week 5,003,273 are not silent in time.
-
-- **Test:** The two tests `seeds_of_bug_6207_` are expected to fail.
+Later runs of 1,000 to 2,000 fresh seeds of each set, 58,500 in all, found [7704](7704.md) and [7705](7705.md). The 32,000 after those fixes pass.

@@ -27,3 +27,5 @@ A node that has lost its upstream edge together with that partner sends Cancel t
 `lying_initiator_takes_nothing_from_a_firm_without_a_recovery_record` is expected to fail.
 
 **Cost:** None without faults. On a one-way trustline, a stalled lift's amount stays out of other lifts until the failed node returns.
+
+No argument excludes a fix for the open cases. The first and the last row above close them within P4, and break only the bound of 30 s. Since [5203](5203.md), that wait would also delay payments.

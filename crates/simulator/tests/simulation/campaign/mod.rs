@@ -277,8 +277,14 @@ impl Scenario {
         self.trade.post_cycles(&mut self.random, &mut self.simulation);
         self.simulation.run_until_condition(REST_TIMEOUT, has_resolved_all);
         let (debt_before, optimum) = (self.simulation.get_total_debt(), compute_optimum(&mut self.simulation));
+        let deadline = self.simulation.get_time() + REST_TIMEOUT;
+        let get_percent = |simulation: &Simulation| compute_percent(debt_before - simulation.get_total_debt(), optimum);
         self.simulation.run_until_idle(REST_TIMEOUT);
-        let percent = compute_percent(debt_before - self.simulation.get_total_debt(), optimum);
+        // Near midnight, restores wait for the cut-off on the slower clock of each trustline. Its timer counts as idle.
+        if get_percent(&self.simulation) < 90.0 {
+            self.simulation.run_until(deadline);
+        }
+        let percent = get_percent(&self.simulation);
         ensure!(
             percent >= 90.0,
             "P5: {percent:.1}% of {optimum} is cancelled with {:?}",
@@ -403,6 +409,11 @@ fn regression_seeds_break_no_promise() {
             .run()
             .unwrap_or_else(|error| panic!("seed {seed}: {error}"));
     }
+}
+
+#[test]
+fn cycles_between_the_midnights_of_two_clocks_are_cancelled_within_ten_minutes() {
+    Scenario::new(5_005_341, NetworkSize::Small, WORKING_WEEK, 1).run().unwrap();
 }
 
 #[test]
