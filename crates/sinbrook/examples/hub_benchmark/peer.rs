@@ -17,7 +17,7 @@ use sinbrook_protocol::recovery::RecoveryOptions;
 use sinbrook_protocol::wire::MAX_FRAME_BYTES;
 use sinbrook_protocol::{Amount, Identity, LinkId, Node, PublicKey, Signer, Time};
 use sinbrook_simulator::simulator::SharedDisk;
-use tokio::io::WriteHalf;
+use tokio::io::{AsyncWriteExt, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{sleep, timeout};
@@ -142,6 +142,10 @@ impl Peer {
                 if let Some(stream) = &mut self.hub_stream {
                     write_message(stream, &packet).await.ok();
                 }
+            }
+            // The hub then closes its end, and the peer dials again.
+            if let Some(mut stream) = self.hub_stream.take_if(|_| !self.node.get_trustline(HUB_LINK).is_connected) {
+                stream.shutdown().await.ok();
             }
             let idle_start = read_wall_clock();
             let duration = self.node.poll_timeout().map_or(Duration::MAX, |time| time - idle_start);
