@@ -23,13 +23,14 @@ const MAX_COMPRESSION_RATIO: usize = 255;
 pub(super) fn encode_block(key: i64, content: &(impl Serialize + ?Sized)) -> Vec<u8> {
     let content = wire::encode(content);
     let body = [wire::encode(&content.len()), lz4_flex::block::compress(&content)].concat();
-    [&compute_checksum(key, &body)[..], &body].concat()
+    [&compute_checksum(&key.to_le_bytes(), &body)[..], &body].concat()
 }
 
 /// Returns the content of the `block` in the row with `key`.
 pub(super) fn decode_block<T: DeserializeOwned>(key: i64, block: &[u8]) -> Result<T, StoreError> {
     let decompress = || {
-        let (_, body) = block.split_first_chunk().filter(|(sum, body)| **sum == compute_checksum(key, body))?;
+        let (_, body) =
+            block.split_first_chunk().filter(|(sum, body)| **sum == compute_checksum(&key.to_le_bytes(), body))?;
         let (byte_count, compressed) = postcard::take_from_bytes::<usize>(body).ok()?;
         lz4_flex::block::decompress(compressed, byte_count.min(compressed.len() * MAX_COMPRESSION_RATIO)).ok()
     };
@@ -54,10 +55,10 @@ pub(super) fn fill_block(
     }
 }
 
-/// The checksum covers `key`, so a block in another row fails too.
-fn compute_checksum(key: i64, body: &[u8]) -> [u8; 4] {
+/// The checksum covers `key`, so a `body` in another row fails too.
+pub(super) fn compute_checksum(key: &[u8], body: &[u8]) -> [u8; 4] {
     let mut hasher = crc32fast::Hasher::new();
-    hasher.update(&key.to_le_bytes());
+    hasher.update(key);
     hasher.update(body);
     hasher.finalize().to_le_bytes()
 }

@@ -8,6 +8,7 @@ use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord};
 use sinbrook_protocol::{LinkId, PublicKey, TrustlineId};
 
 use super::StoreError;
+use super::checked_rows::decode_checked_row;
 use super::crash_recovery::recover_database;
 use super::entry_blocks::stream_entries;
 use super::legacy::has_legacy_data;
@@ -64,9 +65,7 @@ pub fn verify_logs(path: &Path, first_key: PublicKey) -> Result<(), StoreError> 
     }
     recover_database(&connection, format_version, &[], None)?;
     let mut trustlines = connection.prepare("SELECT * FROM trustlines")?;
-    let read_record =
-        |row: &Row<'_>| Ok::<(_, TrustlineRecord), StoreError>((LinkId(row.get(0)?), decode_record(row, 1)?));
-    for trustline in trustlines.query_and_then([], read_record)? {
+    for trustline in trustlines.query_and_then([], |row| decode_checked_row(LinkId(row.get(0)?), row))? {
         let (link, TrustlineRecord { peer_key, state, .. }) = trustline?;
         let build_error = || StoreError::Corrupt(format!("the log with {peer_key} does not lead to its stored state"));
         let mut replay = Replay::new(TrustlineId::from_keys(first_key, peer_key));

@@ -13,7 +13,8 @@ use sinbrook_protocol::storage::{OutboxRecord, Record, RestoredMode, Write, form
 use sinbrook_protocol::{LinkId, Time, TrustlineId, wire};
 
 use super::StoreError;
-use super::schema::{RECORD_TABLE, RESTORED_MODE_KEY, decode_record};
+use super::checked_rows::decode_checked_row;
+use super::schema::{RECORD_TABLE, RESTORED_MODE_KEY};
 use super::transaction::apply_writes;
 use crate::local_settings::LocalSettings;
 use crate::peer_list::convert_peer_list;
@@ -59,8 +60,10 @@ pub(super) fn import_directory(connection: &Connection, data_directory: &Path) -
     import_files(connection, &read_file, DIRECTORY_STAMP)?;
     for (link, position) in parse_positions::<u32>(read_file(REFUSED_FILE_NAME)?) {
         let mut statement = connection.prepare_cached("SELECT record FROM outbox WHERE link = ? AND position = ?")?;
-        let record = statement.query_and_then((link, position as i64), |row| decode_record(row, 0))?.next();
-        if let Some(record) = record.transpose()? {
+        let record = statement
+            .query_and_then((link, position as i64), |row| decode_checked_row((LinkId(link), position), row))?
+            .next();
+        if let Some((_, record)) = record.transpose()? {
             let record = Some(Box::new(OutboxRecord { is_outdated: true, ..record }));
             apply_writes(connection, [Write::Outbox { link: LinkId(link), position, record }])?;
         }

@@ -20,8 +20,10 @@ use sinbrook_protocol::lift::{LiftRecord, LiftRecordV1};
 use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord, Write, get_prefix_end};
 use sinbrook_protocol::{Amount, Date, LinkId, PublicKey, Time};
 use sinbrook_sqlite::row_store::TABLE as ROW_TABLE;
+use sinbrook_sqlite::sql::{execute_statement, query_rows};
 
 use super::StoreError;
+use super::checked_rows::append_checksum;
 use super::entry_blocks::{append_entries, stream_entries};
 use super::log::{read_log, read_record};
 use super::record_blocks::{PREFIXES, write_records};
@@ -70,6 +72,8 @@ pub(super) fn migrate_database(
     migrate_to_blocks(connection)?;
     if format_version < 4 {
         migrate_tables(connection)?;
+    } else {
+        add_outbox_checksums(connection)?;
     }
     migrate_records(connection, format_version, log_bytes)
 }
@@ -135,6 +139,15 @@ fn migrate_tables(connection: &Connection) -> Result<(), StoreError> {
     let mut statement = connection.prepare("DELETE FROM outbox RETURNING *")?;
     let writes: Vec<_> = statement.query_and_then([], build_write)?.collect::<Result<_, StoreError>>()?;
     apply_writes(connection, writes)
+}
+
+/// Adds the checksums of format 8 to the outbox. [`migrate_records`] writes each trustline and lift again anyway.
+fn add_outbox_checksums(connection: &Connection) -> rusqlite::Result<()> {
+    let rows: Vec<(u32, i64, Vec<u8>)> = query_rows(connection, "SELECT * FROM outbox", [], |row| row.try_into())?;
+    rows.into_iter().try_for_each(|(link, position, content)| {
+        let parameters = (link, position, append_checksum((LinkId(link), position as u64), content));
+        execute_statement(connection, "UPDATE outbox SET record = ?3 WHERE link = ?1 AND position = ?2", parameters)
+    })
 }
 
 /// Applies the lift log `log_bytes` and converts the records of an earlier format.

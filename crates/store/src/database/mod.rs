@@ -2,6 +2,7 @@
 //! of [`Reader`]s.
 
 mod blocks;
+mod checked_rows;
 mod crash_recovery;
 mod decisions;
 mod entry_blocks;

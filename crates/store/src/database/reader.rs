@@ -23,6 +23,7 @@ use sinbrook_protocol::storage::{
 use sinbrook_sqlite::row_store;
 
 use super::StoreError;
+use super::checked_rows::decode_checked_row;
 use super::entry_blocks::{self, BlockCache};
 use super::log::{Overlay, open_log, sync_log};
 use super::record_blocks;
@@ -154,8 +155,9 @@ impl Reader {
     /// Returns the trustlines, the outbox and the unfinished lifts of one moment.
     pub fn read_stored_state(&self) -> Result<StoredState, StoreError> {
         let decode_queued = |row: &Row<'_>| {
-            let position = row.get::<_, i64>(1)? as u64;
-            Ok((LinkId(row.get(0)?), position, decode_record(row, 2)?))
+            let ((link, position), record) =
+                decode_checked_row((LinkId(row.get(0)?), row.get::<_, i64>(1)? as u64), row)?;
+            Ok((link, position, record))
         };
         self.read_durable(|overlay| {
             Ok(StoredState {
@@ -205,7 +207,8 @@ impl Reader {
     }
 
     fn query_lifts(&self, overlay: &Overlay) -> Result<Vec<(LiftId, LiftRecord)>, StoreError> {
-        let decode_lift = |row: &Row<'_>| Ok((LiftId(row.get(0)?), Some(decode_record(row, 1)?)));
+        let decode_lift =
+            |row: &Row<'_>| decode_checked_row(LiftId(row.get(0)?), row).map(|(id, record)| (id, Some(record)));
         let mut lifts = BTreeMap::from_iter(self.query_rows("SELECT * FROM lifts", [], decode_lift)?);
         lifts.extend(overlay.lifts.clone());
         Ok(lifts.into_iter().filter_map(|(lift_id, record)| Some((lift_id, *record?))).collect())
@@ -251,7 +254,7 @@ impl Reader {
 
     fn query_trustlines(&self, overlay: &Overlay) -> Result<Vec<TrustlineRecord>, StoreError> {
         let (mut statement, mut records) = (self.connection.prepare_cached("SELECT * FROM trustlines")?, Vec::new());
-        let stored = statement.query_and_then([], |row| Ok((LinkId(row.get(0)?), decode_record(row, 1)?)))?;
+        let stored = statement.query_and_then([], |row| decode_checked_row(LinkId(row.get(0)?), row))?;
         let logged = overlay.trustlines.iter().map(|(link, record)| Ok((*link, TrustlineRecord::clone(record))));
         for row in stored.chain(logged) {
             match row.map_err(|error: StoreError| error)? {
@@ -266,7 +269,10 @@ impl Reader {
     fn query_trustline(&self, overlay: &Overlay, link: LinkId) -> Result<Option<TrustlineRecord>, StoreError> {
         match overlay.trustlines.get(&link) {
             Some(record) => Ok(Some(TrustlineRecord::clone(record))),
-            None => Ok(self.query_records("SELECT record FROM trustlines WHERE link = ?", [link.0])?.pop()),
+            None => {
+                let sql = "SELECT record FROM trustlines WHERE link = ?";
+                Ok(self.query_rows(sql, [link.0], |row| Ok(decode_checked_row(link, row)?.1))?.pop())
+            }
         }
     }
 

@@ -34,7 +34,7 @@ pub(crate) const SEQUENCE_BITS: u32 = 40;
 /// The highest sequence number that an entry key can hold.
 pub(crate) const MAX_SEQUENCE: u64 = (1 << SEQUENCE_BITS) - 1;
 
-/// Every `record` is a postcard-encoded value of [`sinbrook_protocol::storage`].
+/// Every `record` is a postcard-encoded value of [`sinbrook_protocol::storage`]. [Some](super::checked_rows) end with a checksum.
 const TABLES: &str = "
     CREATE TABLE trustlines (link INTEGER PRIMARY KEY, record BLOB NOT NULL);
     CREATE TABLE documents (link INTEGER, namespace INTEGER, number TEXT, sequence INTEGER NOT NULL,

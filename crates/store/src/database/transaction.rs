@@ -11,6 +11,7 @@ use sinbrook_sqlite::row_store;
 use sinbrook_sqlite::sql::execute_statement;
 
 use super::StoreError;
+use super::checked_rows::append_checksum;
 use super::entry_blocks::{append_entries, truncate_log};
 use super::record_blocks::{is_in_block, write_records};
 use super::schema::{RESTORED_MODE_KEY, Salt, encode_identity, get_namespace};
@@ -53,7 +54,7 @@ fn apply_to_rows(connection: &Connection, write: &Write) -> rusqlite::Result<()>
         Write::Trustline(link, record) => {
             // Unlike REPLACE, an update rewrites a row of unchanged size in place, which dirties one page.
             let sql = "INSERT INTO trustlines VALUES (?, ?) ON CONFLICT DO UPDATE SET record = excluded.record";
-            execute_statement(connection, sql, params![link.0, wire::encode(record)])
+            execute_statement(connection, sql, params![link.0, append_checksum(link, wire::encode(record))])
         }
         Write::Entry(link, stored) => index_document(connection, *link, stored),
         Write::Items(link, changes) => row_store::write_rows(connection, *link, changes),
@@ -62,7 +63,7 @@ fn apply_to_rows(connection: &Connection, write: &Write) -> rusqlite::Result<()>
             execute_statement(connection, "DELETE FROM documents WHERE link = ? AND sequence > ?", parameters)
         }
         Write::Outbox { link, position, record: Some(record) } => {
-            let parameters = params![link.0, *position as i64, wire::encode(record)];
+            let parameters = params![link.0, *position as i64, append_checksum((link, position), wire::encode(record))];
             let sql = "UPDATE outbox SET record = ?3 WHERE link = ?1 AND position = ?2";
             if connection.prepare_cached(sql)?.execute(parameters)? > 0 {
                 return Ok(());
@@ -76,7 +77,8 @@ fn apply_to_rows(connection: &Connection, write: &Write) -> rusqlite::Result<()>
             params![link.0, *position as i64],
         ),
         Write::Lift(lift_id, Some(record)) => {
-            execute_statement(connection, "REPLACE INTO lifts VALUES (?, ?)", params![lift_id.0, wire::encode(record)])
+            let parameters = params![lift_id.0, append_checksum(lift_id, wire::encode(record))];
+            execute_statement(connection, "REPLACE INTO lifts VALUES (?, ?)", parameters)
         }
         Write::Lift(lift_id, None) => execute_statement(connection, "DELETE FROM lifts WHERE lift_id = ?", [lift_id.0]),
         Write::Refusal(refusal) => {

@@ -16,6 +16,7 @@ use tempfile::tempdir;
 use super::*;
 
 mod blocks;
+mod damage;
 mod durability;
 
 const LINK: LinkId = LinkId(0);
