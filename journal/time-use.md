@@ -142,3 +142,6 @@ ones at most one. So I suspect that links which come up late at slow machines ma
 The simulator reproduces the plateau once its hypervisors steal time in bursts, and walks that no longer wait remove it there. But its model of that theft is
 fitted to these runs, and one machine has neither the theft nor the tunnel. So only the same 100 machines can say whether the plateau is gone, and what bounds
 the run then. The answer decides whether walks or the number of messages get the next work.
+
+The plateau is gone: see runs F and G below. Deferred settlements came after them, and delay a lift's end by up to 1.25 s to save frames. On one machine that
+gained no time. Do they gain or cost where packets are the bound, and what is the ratio to 0.4.0 on equal machines? That needs those 100 machines once more.
