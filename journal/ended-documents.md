@@ -26,6 +26,10 @@ sees the same in both. So it either sends a withdrawn invoice, or lets one absen
 For a block, a write-off or a revoked login, the same two runs have no queued document. The node would have to refuse every invoice, lift and login after each start
 until the holders answer, which breaks P4 and P5 for loops whose nodes all run. So those decisions return with the first holder that has them.
 
+## Second reading
+The two quorums share a holder only while the list of holders is unchanged, so [805](bugs/805.md) is open for absences of over three days. Two absent holders also delay new
+invoices ([7751](bugs/7751.md)).
+
 ## Wrong guess
 The first version still sent the invoice. The withdrawal arrived on a synced trustline, where a document of an earlier run counted as possibly sent.
 

@@ -1,6 +1,6 @@
 # A liar's late commit on paid debt leaves a claim over the limit
 
-**Status:** Fixed. [A proof that no design avoids it](../split-attribution.md#three-more-proofs) [did not hold](../code-review.md#sixth-review).
+**Status:** Fixed, which caused [7752](7752.md). [A proof that no design avoids it](../split-attribution.md#three-more-proofs) [did not hold](../code-review.md#sixth-review).
 
 **Found by:** The design of [unlocks](../unlocked-reservations.md) (by a model).
 

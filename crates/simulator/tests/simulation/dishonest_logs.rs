@@ -8,6 +8,7 @@ use sinbrook_protocol::ledger::{
     Queue, Rejection, Reserve, Row, Setting, Settle, Side, SignedHead, Verdict,
 };
 use sinbrook_protocol::node::{NodeOptions, TrustlineView};
+use sinbrook_protocol::recovery::{RecoveryMessage, RecoveryOptions};
 use sinbrook_protocol::storage::{StorageReader, StoredEntry, StoredState};
 use sinbrook_protocol::wire::{Frame, LedgerMessage, Message, Versions, decode, encode};
 use sinbrook_protocol::{Amount, Identity, LinkId, Node, Signer, Time, TrustlineId};
@@ -521,6 +522,30 @@ fn sequencer_cannot_backdate_the_entries_that_it_returns_to_a_lost_disk() {
         let approved_amount = get_approved_amount(&attack);
         assert!(approved_amount <= APPROVAL_LIMIT, "{signed_count} signed entries: {approved_amount} is approved");
     }
+}
+
+/// The attacker claims to have lost its disk too, so that it needs no signature of the victim.
+#[test]
+#[should_panic(expected = "bug 804")]
+fn sequencer_that_feigns_a_lost_disk_cannot_backdate_invoices() {
+    let (mut attack, entries) = prepare_backdated_invoices();
+    let (head, now) = (attack.get_head(), attack.simulation.get_time());
+    attack.simulation.withhold_messages(attack.attacker, |_, message| {
+        matches!(message, Message::Ledger(LedgerMessage::Synced { .. }) | Message::Clearing { .. })
+    });
+    attack.simulation.start_fault(FaultKind::Crash(attack.victim, CrashKind::Kill), SECOND);
+    attack.simulation.run_for(3 * SECOND);
+    attack.simulation.update_node(attack.attacker, |node| node.start_recovery(now, RecoveryOptions::default()));
+    attack.simulation.update_node(attack.victim, |node| {
+        node.start_recovery(now, RecoveryOptions::default());
+        node.enter_restored_mode(now);
+        node.confirm_restore(now);
+    });
+    attack.simulation.start_fault(FaultKind::ResetConnection(attack.attacker, attack.victim), SECOND);
+    attack.simulation.run_for(3 * SECOND);
+    attack.send_messages(vec![Message::Recovery(RecoveryMessage::LostDisk), attack.build_batch(head, entries)]);
+    let approved_amount = get_approved_amount(&attack);
+    assert!(approved_amount <= APPROVAL_LIMIT, "bug 804: {approved_amount} is approved on one day");
 }
 
 #[test]

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason, Setting};
 use sinbrook_simulator::simulator::{CrashKind, Fault, FaultKind, Options, Simulation};
 
 use crate::debt_graph::measure_score;
 use crate::invariants::REST_TIMEOUT;
-use crate::support::{DAY, HOUR, LONG_OUTAGE, Ring, SimulationExt, add_loop};
+use crate::support::{DAY, DEBT, HOUR, LONG_OUTAGE, Ring, SAVED, SECOND, SimulationExt, add_loop};
 
 pub const HOP_COUNT: u16 = 7;
 /// The first firm outside the loop.
@@ -41,6 +43,27 @@ pub fn start_ring_with_third_fault(kind: CrashKind, delay: Duration, duration: D
 fn firm_that_is_off_for_the_night_of_its_deadline_is_not_split() {
     let mut ring = start_ring_with_third_fault(CrashKind::Kill, 7 * DAY - 2 * HOUR, 14 * HOUR);
     assert!(!is_split_at_rest(&mut ring, 3), "bug 801: node 3 is split after one night");
+}
+
+/// All nodes are honest. Node 2 gives node 1 no credit, and announces its payment while node 4 is down.
+#[test]
+#[should_panic(expected = "bug 7752")]
+fn announcement_on_a_one_way_trustline_does_not_wait_for_a_third_firm() {
+    let mut ring = Ring::start(HOP_COUNT, Options::default());
+    ring.run_until_reserved(3);
+    ring.simulation.start_fault(FaultKind::Crash(ring.get_firm(4), CrashKind::Kill), 14 * DAY);
+    let ([creditor, debtor], simulation) = ([1, 2].map(|position| ring.get_firm(position)), &mut ring.simulation);
+    simulation.run_for(HOUR);
+    let build_document = |body| Document { number: "1".into(), body };
+    let limit = DocumentBody::Amend(vec![Setting::GrantedLimit(Amount::ZERO)]);
+    assert_eq!(simulation.post_document(debtor, creditor, build_document(limit)), SAVED);
+    let start = simulation.get_time();
+    let announcement = DocumentBody::Hold { amount: DEBT, reason: HoldReason::Payment, invoices: Vec::new() };
+    simulation.post_document(debtor, creditor, build_document(announcement));
+    let is_decided = |simulation: &Simulation| simulation.get_view(debtor, creditor).pending_count == 0;
+    assert!(simulation.run_until_condition(15 * DAY, is_decided));
+    let delay = simulation.get_time() - start;
+    assert!(delay <= 10 * SECOND, "bug 7752: the announcement is decided after {delay:?}");
 }
 
 #[test]

@@ -198,6 +198,41 @@ fn rollback_does_not_undo_a_withdrawal_that_late_holders_have() {
     }
 }
 
+/// All holders have the withdrawal. The partners that replace them after three days count as answers.
+#[test]
+#[should_panic(expected = "bug 805")]
+fn rollback_does_not_undo_a_withdrawal_that_replaced_holders_have() {
+    let mut simulation = queue_invoice_to_absent_customer();
+    let backup = simulation.take_backup(OWNER);
+    withdraw_document(&mut simulation, CUSTOMER, "queued");
+    simulation.run_for(3 * SECOND);
+    simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::OldDisk(backup)), MINUTE);
+    stop_firms(&mut simulation, &HOLDERS, 5 * DAY);
+    for day_index in 0..6 {
+        simulation.run_for(DAY);
+        assert_eq!(simulation.post_document(OWNER, THIEF, build_invoice(format!("{day_index}"), CENT)), SAVED);
+        simulation.run_for(HOUR);
+    }
+    assert!(list_invoices(&simulation, CUSTOMER, OWNER).is_empty(), "bug 805: the withdrawn invoice is saved");
+}
+
+/// No disk is lost, and both ends run. The new invoice waits behind the one from before the restart.
+#[test]
+#[should_panic(expected = "bug 7751")]
+fn new_invoice_to_a_connected_customer_is_saved_while_two_holders_are_off() {
+    let mut simulation = queue_invoice_to_absent_customer();
+    stop_firms(&mut simulation, &[OWNER], SECOND);
+    stop_firms(&mut simulation, &HOLDERS[..2], 14 * DAY);
+    simulation.run_for(2 * MINUTE);
+    assert!(simulation.get_view(OWNER, CUSTOMER).is_synced);
+    let start = simulation.get_time();
+    simulation.post_document(OWNER, CUSTOMER, build_invoice("new", CENT));
+    let is_saved = |simulation: &Simulation| list_invoices(simulation, CUSTOMER, OWNER).contains(&"new".into());
+    assert!(simulation.run_until_condition(15 * DAY, is_saved));
+    let delay = simulation.get_time() - start;
+    assert!(delay <= 10 * SECOND, "bug 7751: the invoice is saved after {delay:?}");
+}
+
 #[test]
 fn document_of_an_earlier_run_waits_for_half_of_the_holders_or_its_repeat() {
     for (absent_count, is_repeated) in [(1, false), (2, false), (3, true)] {

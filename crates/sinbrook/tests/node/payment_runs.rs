@@ -357,6 +357,9 @@ fn old_disk_does_not_resume_a_run_whose_file_it_has_lost() {
     assert_eq!(get_error(post_run(bakery).map(drop)), (503, "catching_up".into()));
     bakery.run_json(&["clearing", "on"]);
     wait_for_agreement(bakery, mill, *id);
+    // The supplier replaces the holder and is current, so only the restore shows that a file may be lost.
+    bakery.run_json(&["write-off", "Farm"]);
+    wait_for_holders(bakery, 1);
     assert_eq!(make_run(bakery), "0.00 Announced");
     assert_eq!(get_error(read_file(bakery, &run_id)), (409, "conflict".into()));
     bakery.run_json(&["cancel-payment", &run_id, "--yes"]);
