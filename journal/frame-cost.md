@@ -33,8 +33,8 @@ The first three rows and the scheduler do not depend on the engine's code. They 
 | Change by itself | Engine CPU time (%) | Kept |
 |---|---|---|
 | The program's code in 2 MiB pages | −10.9 | Yes |
-| Fat LTO with one code generation unit, against the thin release build | −11.3; −10.8 | Yes |
-| The same with 2 MiB pages | −12.6; −12.5 | Yes |
+| Fat LTO with one code generation unit, against the thin release build | −11.3; −10.8 | In the packages |
+| The same with 2 MiB pages | −12.6; −12.5 | In the packages |
 | The run queue is read at most every 50 ms after input, and always after a timer | −3.3; −2.4 | Yes |
 | An encoding starts with a buffer of 256 bytes | −2.5; −2.2 | Yes |
 | The time zone's name comes from the link `/etc/localtime` | 1.1 of the HTTP thread's 3.1 ms a node | Yes |
@@ -48,7 +48,8 @@ LTO and huge pages overlap, probably because both cut the pages of code that a t
 because the page cache already held the aligned program in large folios, and the kernel mapped those without any advice. The reference is therefore a copy
 that `dd` wrote in blocks of 4 KiB. The advice is for such a file. Alignment costs 9 of the 28 random bits of the code's address.
 
-With fat LTO, a release build from nothing took 21 minutes of CPU time, much of it on one core. The `profiling` profile remains for quick measurements.
+With fat LTO, a release build from nothing took 21 minutes of CPU time, much of it on one core. That took over 12 minutes on 32 busy cores, against 2.6 with thin LTO on quiet ones. The README's first command
+includes that build, and 4,000 processes wait for their disk rather than for a core. So only `packaging/build` uses fat LTO.
 
 ## Signatures
 
