@@ -171,12 +171,12 @@ fn firms_that_keep_pushes_and_adapt_do_not_stop_the_others() {
     assert_attack_fails(Attack::KeepPushes, &EVASIONS, 1);
 }
 
-/// Asserts P5 under forged floods for `known_seeds` and 200 further ones, up to the first miss. About 1 of 20 seeds misses,
+/// Asserts P5 under forged floods for `known_seeds` and 1,000 further ones, up to the first miss. About 1 of 100 seeds misses,
 /// and any change of timing decides anew which ones do.
 #[track_caller]
 fn assert_no_seed_misses(attack: Attack, known_seeds: &[u64], bug_number: u32) {
-    let mut seeds = known_seeds.iter().copied().chain(12_000..12_200);
-    let missed_seed = seeds.find(|&seed| measure_score(seed, 300, attack, Evasion::ForgedFloods) < 90.0);
+    let seeds = known_seeds.iter().copied().chain(12_000..13_000).par_bridge();
+    let missed_seed = seeds.find_any(|&seed| measure_score(seed, 300, attack, Evasion::ForgedFloods) < 90.0);
     assert_eq!(missed_seed, None, "bug {bug_number}");
 }
 
@@ -184,7 +184,7 @@ fn assert_no_seed_misses(attack: Attack, known_seeds: &[u64], bug_number: u32) {
 #[test]
 #[should_panic(expected = "bug 516")]
 fn firms_that_keep_pushes_on_many_links_do_not_stop_the_others() {
-    assert_no_seed_misses(Attack::KeepPushes, &[516], 516);
+    assert_no_seed_misses(Attack::KeepPushes, &[516, 12_083], 516);
 }
 
 /// Bug 515 makes about 1 of 200 seeds miss.
@@ -203,7 +203,7 @@ fn firms_that_return_pushes_and_adapt_do_not_stop_the_others() {
 #[test]
 #[should_panic(expected = "bug 515")]
 fn firms_that_return_pushes_and_forge_floods_do_not_stop_the_others() {
-    assert_no_seed_misses(Attack::ReturnPushes(|level| level + 25), &[11_001, 11_002, 11_009], 515);
+    assert_no_seed_misses(Attack::ReturnPushes(|level| level + 25), &[11_001, 11_002, 11_009, 12_170], 515);
 }
 
 #[test]
