@@ -20,6 +20,9 @@ pub enum EntryRules {
     Version7,
     /// The rules of ledger version 8. The first such entry switches the log too.
     Version8,
+    /// A credit note does not shrink an announcement, and a statement does so only by its exact amount. An ended report
+    /// lowers the bound of the debtor's payables, and counts together with the credit notes of its invoice.
+    Version9,
 }
 
 /// The earliest [`EntryRules`] that a log still accepts. The first two variants have the bytes of the `bool` that
@@ -29,6 +32,7 @@ pub(crate) enum MinRules {
     Any,
     Version7,
     Version8,
+    Version9,
 }
 
 impl From<EntryRules> for MinRules {
@@ -37,6 +41,7 @@ impl From<EntryRules> for MinRules {
             EntryRules::Version3 | EntryRules::Version4 { .. } => Self::Any,
             EntryRules::Version7 => Self::Version7,
             EntryRules::Version8 => Self::Version8,
+            EntryRules::Version9 => Self::Version9,
         }
     }
 }
@@ -45,7 +50,7 @@ impl EntryRules {
     /// The rules of ledger versions 4 to 6 while no hold waits.
     pub const VERSION_4: Self = Self::Version4 { is_set_off_deferred: false };
     /// The rules between two nodes of this release.
-    pub const LATEST: Self = Self::Version8;
+    pub const LATEST: Self = Self::Version9;
 }
 
 /// An [`Origin`] with its [`EntryRules`]. The first two variants have the bytes that entries of version 3 have.
@@ -56,6 +61,7 @@ enum EncodedOrigin {
     Version4 { origin: Origin, is_set_off_deferred: bool },
     Version7(Origin),
     Version8(Origin),
+    Version9(Origin),
 }
 
 impl Serialize for Entry {
@@ -70,6 +76,7 @@ impl Serialize for Entry {
             }
             (EntryRules::Version7, origin) => EncodedOrigin::Version7(origin),
             (EntryRules::Version8, origin) => EncodedOrigin::Version8(origin),
+            (EntryRules::Version9, origin) => EncodedOrigin::Version9(origin),
         };
         (self.booked_at, origin, &self.operation).serialize(serializer)
     }
@@ -88,6 +95,7 @@ impl<'de> Deserialize<'de> for Entry {
             }
             EncodedOrigin::Version7(origin) => (EntryRules::Version7, origin),
             EncodedOrigin::Version8(origin) => (EntryRules::Version8, origin),
+            EncodedOrigin::Version9(origin) => (EntryRules::Version9, origin),
         };
         Ok(Self { booked_at, origin, rules, operation })
     }

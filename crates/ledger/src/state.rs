@@ -203,6 +203,7 @@ impl TrustlineState {
             sequence: self.head.entry_count + 1,
             booked_at: entry.booked_at,
             rules: entry.rules,
+            is_credit_note: false,
             read_count: 0,
             author: &mut self.parties[entry.get_author()],
             items: &mut self.items,
@@ -219,8 +220,10 @@ impl TrustlineState {
             "the entry needs the rules of version 4"
         } else if !is_version_7 && (version >= 7 || self.has_version_7_rules()) {
             "the entry needs the rules of version 7"
-        } else if entry.rules < EntryRules::Version8 && (version >= 8 || self.min_rules == MinRules::Version8) {
+        } else if entry.rules < EntryRules::Version8 && (version >= 8 || self.min_rules >= MinRules::Version8) {
             "the entry needs the rules of version 8"
+        } else if entry.rules < EntryRules::Version9 && self.min_rules == MinRules::Version9 {
+            "the entry needs the rules of version 9"
         } else if is_version_7 && matches!(entry.operation, Operation::Mature | Operation::ReserveV1(_)) {
             "version 7 has no such entry"
         } else {

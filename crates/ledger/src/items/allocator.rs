@@ -39,6 +39,8 @@ pub(crate) struct Allocator<'a> {
     /// Under version 1 rules no credit changes a hold, which may therefore exceed its invoice's remainder.
     pub is_version_1: bool,
     pub rules: EntryRules,
+    /// The entry is a credit note, which from version 9 on is never taken for the money of an announcement.
+    pub is_credit_note: bool,
     /// The number of rows in the last read of the store.
     pub read_count: usize,
     /// The entry's author, against whose quota the scans count.

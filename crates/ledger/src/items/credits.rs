@@ -25,8 +25,10 @@ impl Allocator<'_> {
     /// 6. if it refers to nothing, the invoices that await approval, and up to version 3 also the held ones.
     pub fn apply_credit(&mut self, creditor: Side, amount: Amount, target: &CreditTarget) {
         let mut credit = self.build_credit(creditor, amount);
+        self.is_credit_note = target.reason == HoldReason::Dispute;
         let is_reported = self.rules >= EntryRules::Version8 && self.items.find_account(creditor).is_some();
-        let reported = target.announcement.filter(|_| is_reported).map(|hold| self.find_shares(hold));
+        let announcement = target.announcement.filter(|_| is_reported || self.rules >= EntryRules::Version9);
+        let reported = announcement.map(|hold| (self.find_shares(hold), self.get_listing_day(hold)));
         match self.rules {
             _ if self.is_version_1 => {}
             EntryRules::Version3 => self.resolve_holds(&mut credit, target),
@@ -53,11 +55,14 @@ impl Allocator<'_> {
             }
         }
         self.add_credit(&credit);
-        for (old, share_amount) in reported.unwrap_or_default() {
-            let remainder = self.find_item(creditor, old.id).map_or(old.remainder, |invoice| invoice.remainder);
-            self.change_invoice_limits(creditor, Some(old.id), |limits| {
-                limits.debited += share_amount.min(old.remainder - remainder)
-            });
+        let (shares, listing_day) = reported.unwrap_or_default();
+        for (old, share_amount) in shares {
+            let Some(invoice) = self.find_item(creditor, old.id) else { continue };
+            let amount = share_amount.min(old.remainder - invoice.remainder);
+            let report = self.end_report(&invoice, amount, listing_day);
+            if is_reported {
+                self.change_invoice_limits(creditor, Some(old.id), |limits| report.lower_bounds(limits));
+            }
         }
     }
 
@@ -96,6 +101,10 @@ impl Allocator<'_> {
         self.history.record_event(ItemEvent::Credited { invoice: id, amount });
         let row = Row::Credited((self.get_credited_amount(creditor, id) + amount).min(Amount::MAX));
         self.items.changes.write_row((Queue::Credited(creditor), Position::from_sequence(id.sequence)), Some(row));
+        let has_debits = |invoice: Item| invoice.get_limits().debited > Amount::ZERO;
+        if self.rules >= EntryRules::Version9 && self.find_item(creditor, id).is_some_and(has_debits) {
+            self.change_invoice_limits(creditor, Some(id), |limits| limits.debited += amount);
+        }
     }
 
     /// Returns whether a credit could be applied, or with `can_set_off` opposite items could pay each other.
@@ -249,7 +258,8 @@ impl Allocator<'_> {
     pub(super) fn reduce_item(&mut self, source: Option<u64>, mut item: Item, amount: Amount, is_set_off: bool) {
         self.update_item(&mut item, |allocator, item| {
             item.lower_remainder(amount, is_set_off);
-            if !is_set_off && allocator.items.get_posted_day(item.creditor).is_some() {
+            let is_credit_note = allocator.is_credit_note && allocator.rules >= EntryRules::Version9;
+            if !is_set_off && !is_credit_note && allocator.items.get_posted_day(item.creditor).is_some() {
                 item.count_decrease(amount);
             }
             if !allocator.is_version_1 || item.remainder == Amount::ZERO {

@@ -237,7 +237,7 @@ impl Allocator<'_> {
         invoice.shares.retain(|share| share.amount > Amount::ZERO);
     }
 
-    fn read_hold(&self, hold: HoldId) -> Option<HoldRow> {
+    pub(super) fn read_hold(&self, hold: HoldId) -> Option<HoldRow> {
         if let Row::Hold(row) = self.find_row(hold.get_key())? { Some(row) } else { None }
     }
 

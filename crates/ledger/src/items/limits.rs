@@ -78,6 +78,7 @@ pub struct ItemLimits {
     /// What the debtor has accepted of it, if a statement has raised it above that.
     pub approved: Option<Amount>,
     /// What the debtor has reported as paid, in the bank debits and announcements that entries of the creditor have ended.
+    /// From version 9 on, an amount above zero includes the credit notes that name the invoice.
     pub debited: Amount,
     /// The sum of the pending credits that name it.
     pub pending: Amount,

@@ -16,6 +16,7 @@ mod holds;
 mod limits;
 mod old_notes;
 mod pending;
+mod reports;
 mod review;
 mod row;
 mod set_offs;

@@ -242,7 +242,18 @@ impl Allocator<'_> {
         // The creditor controls the posted day, so the debtor's report keeps bounding the invoices that it names.
         for &(position, part) in record.names.iter().filter(|_| record.credit.origin == CreditOrigin::OwnDebit) {
             let id = self.find_named_invoice(record.creditor, position);
-            self.change_invoice_limits(record.creditor, id, |limits| limits.debited += part);
+            let Some(invoice) = id.and_then(|id| self.find_item(record.creditor, id)) else { continue };
+            // The day of a debit has the duration of a transfer added. A list may be made before its day ends.
+            let report = self.end_report(&invoice, part, record.credit.day.add_days(1 - MAX_TRANSFER_DAYS));
+            self.change_invoice_limits(record.creditor, id, |limits| report.lower_bounds(limits));
+        }
+        // The statement that ends a credit note lowers its invoices, which is not the money of an announcement.
+        let is_stated_credit_note = self.rules >= EntryRules::Version9
+            && record.credit.origin == CreditOrigin::CreditNote
+            && self.items.get_source(record.creditor) == Source::Books;
+        for &(position, _) in record.names.iter().filter(|_| is_stated_credit_note) {
+            let id = self.find_named_invoice(record.creditor, position);
+            self.change_invoice_limits(record.creditor, id, |limits| limits.unmatched_decrease -= record.credit.amount);
         }
         self.end_record(record);
     }

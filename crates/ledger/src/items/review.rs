@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::account::MAX_TRANSFER_DAYS;
-use super::{Allocator, HoldId, Item, ItemEvent, Position, Queue, Row};
+use super::{Allocator, HoldId, Item, ItemEvent, Position, Queue, Row, take_amount};
 use crate::{Amount, Date, EntryRules, Exclusion, HoldReason, Side, Source};
 
 impl Allocator<'_> {
@@ -110,13 +110,26 @@ impl Allocator<'_> {
         let is_announcement = |hold: HoldId| hold.reason == HoldReason::Payment;
         let is_covered = |hold: HoldId| is_announcement(hold) && hold.sequence <= covered_sequence;
         let (covered_amount, decrease) = (invoice.sum_shares(is_covered), invoice.get_limits().unmatched_decrease);
-        let amount = decrease.max(covered_amount - invoice.remainder).min(covered_amount);
-        self.reduce_shares(invoice, amount, is_covered);
-        let rest = (decrease - amount).clamp(Amount::ZERO, invoice.sum_shares(is_announcement));
-        invoice.change_limits(|limits| limits.unmatched_decrease = rest);
-        if self.rules >= EntryRules::Version8 {
+        // A statement does not say what has lowered a row, so any other amount may be a credit note.
+        let needs_equal_amount =
+            self.rules >= EntryRules::Version9 && self.items.get_source(invoice.creditor) == Source::Books;
+        let mut shares = invoice.shares.clone();
+        shares.retain(|share| is_announcement(share.hold));
+        let is_matched = !needs_equal_amount
+            || (1..=shares.len()).any(|count| decrease == shares[..count].iter().map(|share| share.amount).sum());
+        let matched_amount = if is_matched { decrease } else { Amount::ZERO };
+        let amount = matched_amount.max(covered_amount - invoice.remainder).min(covered_amount);
+        let mut unassigned_amount = amount;
+        shares.retain(|share| is_covered(share.hold) && self.rules >= EntryRules::Version8);
+        for share in shares {
             // One decrease must not count for both this report and a bank debit.
-            invoice.change_limits(|limits| limits.debited += amount);
+            let part = take_amount(&mut unassigned_amount, share.amount);
+            let report = self.end_report(invoice, part, self.get_listing_day(share.hold));
+            invoice.change_limits(|limits| report.lower_bounds(limits));
         }
+        self.reduce_shares(invoice, amount, is_covered);
+        let announced_amount = invoice.sum_shares(is_announcement);
+        let max_rest = if is_matched || announced_amount == Amount::ZERO { announced_amount } else { Amount::MAX };
+        invoice.change_limits(|limits| limits.unmatched_decrease = (decrease - amount).clamp(Amount::ZERO, max_rest));
     }
 }

@@ -51,6 +51,8 @@ pub enum Queue {
     Verdicts(Side),
     /// The announcements that count against the rest of their invoices too, by the day that ends that.
     Announced(Side),
+    /// The debtor's ended reports of open invoices, by the first day whose list of payables has them, and by invoice.
+    Reported(Side),
 }
 
 impl Queue {
@@ -83,6 +85,7 @@ impl Queue {
             Self::Stated(creditor, ItemList::Payables) => (14, creditor),
             Self::Verdicts(creditor) => (15, creditor),
             Self::Announced(creditor) => (16, creditor),
+            Self::Reported(creditor) => (17, creditor),
         };
         kind * 2 + creditor as u8
     }
@@ -146,6 +149,8 @@ pub enum Row {
     Verdict(Exclusion),
     /// What an announcement has added to rows of [`Queue::Named`].
     Announced(Vec<(Position, Amount)>),
+    /// What the ended reports of one day have paid of an invoice.
+    Reported(Amount),
 }
 
 impl Row {

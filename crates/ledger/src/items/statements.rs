@@ -94,8 +94,11 @@ impl Allocator<'_> {
         let account = self.items.get_account_mut(creditor);
         (account.statements[creditor.get_opposite()], account.payables_credit) = (Some(header), statement.credit);
         self.review_own_debits(creditor);
+        let unlisted_amounts = self.sum_unlisted_reports(creditor);
         self.update_invoices(creditor, |invoice| {
-            let payable = statement.get_open_amount(invoice, &header);
+            let unlisted_amount = unlisted_amounts.get(&invoice.id.sequence).copied().unwrap_or_default();
+            let payable =
+                statement.get_open_amount(invoice, &header).map(|open| (open - unlisted_amount).max(Amount::ZERO));
             invoice.change_limits(|limits| limits.payable = payable);
         });
     }

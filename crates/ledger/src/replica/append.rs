@@ -24,7 +24,8 @@ pub(super) fn select_rules(ledger_version: u16) -> EntryRules {
     match ledger_version {
         ..7 => DEFERRING_RULES,
         7 => EntryRules::Version7,
-        8.. => EntryRules::Version8,
+        8 => EntryRules::Version8,
+        9.. => EntryRules::Version9,
     }
 }
 

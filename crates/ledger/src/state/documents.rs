@@ -249,7 +249,7 @@ impl DocumentRules<'_> {
             return Err(Rejection::Invalid(format!("payment {payment:?} is not on this trustline")));
         }
         if let Some((hold, _)) = self.find_open_announcement()? {
-            self.get_allocator().release_hold(hold);
+            self.get_allocator().acknowledge_announcement(hold);
         }
         Ok(())
     }

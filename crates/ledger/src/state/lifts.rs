@@ -194,10 +194,10 @@ impl TrustlineState {
         validate_amount(reserve.amount)?;
         let (upstream, booked_at) = (entry.get_author(), entry.booked_at);
         let (capacity, restored_amount) = match (entry.rules, self.compute_capacity(upstream, booked_at)) {
-            (EntryRules::Version7 | EntryRules::Version8, (capacity, _)) if reserve.direction == Direction::Restore => {
+            (rules, (capacity, _)) if rules >= EntryRules::Version7 && reserve.direction == Direction::Restore => {
                 (capacity.restore, reserve.amount)
             }
-            (EntryRules::Version7 | EntryRules::Version8, (capacity, uncovered)) => {
+            (rules, (capacity, uncovered)) if rules >= EntryRules::Version7 => {
                 (capacity.cancel, uncovered.min(reserve.amount))
             }
             _ => (self.get_version_6_liftable_amount(upstream.get_opposite()), Amount::ZERO),

@@ -39,12 +39,13 @@ pub(super) struct ReportedPayment {
     pub unnamed_amount: Amount,
 }
 
-/// The ledger's bounds keep a part that this firm has paid, and the peer has not booked, only until something else lowers
-/// its invoice (bugs 7652 and 7654). This has those other amounts, by the number of the invoice.
+/// The ledger lowers the bound of the payables only by the part of a report that it assigns to an invoice. This counts
+/// a payment in full against each invoice that it names, and against all if it names none (bug 7652).
 pub(super) struct LaterDecreases {
     /// This firm's payments that its list of payables may lack.
     unlisted_payments: BTreeMap<Option<String>, Amount>,
-    credit_notes: BTreeMap<Option<String>, Amount>,
+    /// By sequence number: the part of those that the ledger has subtracted.
+    subtracted_amounts: BTreeMap<u64, Amount>,
 }
 
 /// Returns the reference of the run's payment that `record` reports.
@@ -238,9 +239,11 @@ impl Account<'_> {
             }
             _ => Some(record.booked_at.get_date().add_days(MAX_TRANSFER_DAYS)) > listed_day,
         };
+        let subtracted_amounts =
+            state.sum_unlisted_reports(creditor, &|queue, from, limit| self.log.read_rows(queue, from, limit));
         LaterDecreases {
             unlisted_payments: sum_by_invoice(announcements.iter().chain(&debits).filter(is_unlisted)),
-            credit_notes: sum_by_invoice(&self.list_later_records(creditor, DocumentKind::CreditNote, sequence)),
+            subtracted_amounts,
         }
     }
 }
@@ -264,10 +267,10 @@ impl LaterDecreases {
         let key = Some(number.to_owned());
         let unlisted_amount = get_sum(&self.unlisted_payments, &key) + get_sum(&self.unlisted_payments, &None)
             - item.sum_shares(|hold| hold.reason == HoldReason::Payment);
-        let booked_amount = unlisted_amount.min(item.ceiling - item.remainder).max(Amount::ZERO);
+        let subtracted_amount = self.subtracted_amounts.get(&item.id.sequence).copied().unwrap_or_default();
+        let booked_amount = (unlisted_amount.min(item.ceiling - item.remainder) - subtracted_amount).max(Amount::ZERO);
         if let Some(limits) = &mut item.limits {
             limits.payable = limits.payable.map(|payable| payable - booked_amount);
-            limits.debited += get_sum(&self.credit_notes, &key);
         }
     }
 }

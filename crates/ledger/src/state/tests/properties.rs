@@ -261,8 +261,10 @@ fn run_steps(steps: &[Step], old_count: usize) {
             EntryRules::Version4 { is_set_off_deferred: step.flags[2] }
         } else if index < 2 * old_count {
             EntryRules::Version7
-        } else {
+        } else if index < 3 * old_count {
             EntryRules::Version8
+        } else {
+            EntryRules::Version9
         };
         let entry = Entry { booked_at: now, origin: build_origin(author, &state), rules, operation };
         assert_eq!(decode(&encode(&entry)).as_ref(), Ok(&entry));

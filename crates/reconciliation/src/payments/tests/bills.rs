@@ -47,6 +47,7 @@ fn run_bill_step(mill: &mut Mill, step: &str, queued: &mut Vec<Document>) {
         "debit" => (OWN_SIDE, build_pending(CreditOrigin::OwnDebit)),
         "hold" => (SUPPLIER, DocumentBody::Hold { amount, reason: HoldReason::Receivable, invoices }),
         "pending" => (SUPPLIER, build_pending(CreditOrigin::BankCredit)),
+        "pending-credit" => (SUPPLIER, build_pending(CreditOrigin::CreditNote)),
         "credit" => (SUPPLIER, DocumentBody::CreditNote { amount, invoice, issue_date: None }),
         "exclude" => {
             (SUPPLIER, DocumentBody::Exclude { invoice: invoice.unwrap(), exclusion: Some(Exclusion::Assigned) })
@@ -69,6 +70,10 @@ fn run_bill_step(mill: &mut Mill, step: &str, queued: &mut Vec<Document>) {
         "attest" => (SUPPLIER, DocumentBody::PostedThrough { day, first_day: None }),
         "books" => (SUPPLIER, DocumentBody::Source { source: Source::Books, posted_through: None }),
         "state-credit" => (SUPPLIER, build_statement(ItemList::Receivables, day, amount, Amount(20_000))),
+        "state-21" => {
+            mill.firm.today = parse_day("21");
+            (SUPPLIER, build_statement(ItemList::Receivables, to_protocol_date(mill.firm.today), Amount::ZERO, amount))
+        }
         "payables" => {
             let day = to_protocol_date(mill.firm.today);
             (OWN_SIDE, build_statement(ItemList::Payables, day, Amount::ZERO, amount))
@@ -159,8 +164,10 @@ fn pays_only_what_nothing_else_pays() {
         ("payables 150; debit 100 B; confirm 100 B; post 21", "A 100, B 50 NotPayable 50, C 300"),
         ("payables 200; announce 450 C B; confirm 450 REF", "A 100, B 50"),
         ("announce 150 B; confirm 150 REF; post 21; payables 50", "A 100, B 50, C 300"),
-        ("attest; announce 60 A; credit 40 A; post 21", "A 0 Announced 20 NotPayable 40, B 200, C 300"),
-        ("attest; announce 40 A; credit 60 A; post 21", "A 0 NotPayable 40, B 200, C 300"),
+        ("attest; announce 60 A; credit 40 A; post 21", "A 0 Announced 60, B 200, C 300"),
+        ("attest; announce 40 A; credit 60 A; post 21", "A 0 Announced 40, B 200, C 300"),
+        ("books; announce 100 B; pending-credit 100 B; state-21 100", "A 100, B 0 Announced 100, C 300"),
+        ("books; announce 100 B; pending-credit 30 B; state-21 70", "A 100, B 70, C 300"),
         ("attest; credit 20 A; announce 50 A; confirm 50 REF", "A 30, B 200, C 300"),
     ] {
         let (mill, queued) = run_bill_script(script);
@@ -179,15 +186,44 @@ fn check_b_is_not_clearable(bug_number: u32, script: &str) {
 }
 
 #[test]
-#[should_panic(expected = "bug 7652")]
 fn part_that_the_payables_show_as_paid_is_not_set_off_after_a_later_payment() {
     check_b_is_not_clearable(7652, "payables 150; announce 150 B; confirm 150 REF");
+    check_b_is_not_clearable(7652, "payables 150; announce 150 B; confirm 150 REF; payables 149");
+    check_b_is_not_clearable(7652, "payables 150; announce 150 B; confirm 150 B; acknowledge confirm 150 B");
+    check_b_is_not_clearable(7652, "attest; payables 150; announce 150 B; confirm 150 B; post 21");
+    check_b_is_not_clearable(7652, "payables 150; debit 150 B; confirm 150 B; post 21");
+}
+
+#[test]
+#[should_panic(expected = "bug 7652")]
+fn payables_bound_an_invoice_after_a_debit_that_names_none() {
+    check_b_is_not_clearable(7652, "payables 150; debit 150; confirm 150 B; post 21");
+}
+
+#[test]
+fn announced_part_is_not_set_off_after_a_credit_note_for_the_rest() {
+    check_b_is_not_clearable(7654, "attest; announce 120 B; credit 80 B; post 21");
+    check_b_is_not_clearable(7654, "credit 80 B; debit 120 B; post 21");
+    check_b_is_not_clearable(7654, "debit 120 B; post 21; credit 80 B");
+}
+
+/// Returns what a run pays of B, once a statement through the 21st shows `open_amount` after `announced_amount`.
+fn get_paid_amount_with_books(announced_amount: u32, open_amount: u32) -> Amount {
+    let (mill, _) = run_bill_script(&format!("books; announce {announced_amount} B; state-21 {open_amount}"));
+    plan_bills(&mill, &[], &[]).bills.iter().find(|bill| bill.number == "B").unwrap().amount
+}
+
+#[test]
+fn statement_ends_an_announcement_only_with_a_decrease_of_its_amount() {
+    assert_eq!(get_paid_amount_with_books(120, 120), Amount::ZERO);
+    assert_eq!(get_paid_amount_with_books(80, 80), Amount::ZERO);
+    assert_eq!(get_paid_amount_with_books(120, 80), Amount(8_000));
 }
 
 #[test]
 #[should_panic(expected = "bug 7654")]
-fn announced_part_is_not_set_off_after_a_credit_note_for_the_rest() {
-    check_b_is_not_clearable(7654, "attest; announce 120 B; credit 80 B; post 21");
+fn credit_note_of_the_announced_amount_in_a_statement_is_not_paid_again() {
+    assert_eq!(get_paid_amount_with_books(100, 100), Amount::ZERO, "bug 7654");
 }
 
 #[test]
