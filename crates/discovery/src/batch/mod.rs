@@ -3,6 +3,7 @@
 //! Planning costs about the same for one invoice as for thousands, so new debt is deferred, and a flood admits it at all
 //! nodes at once. The period of those batches grows while they follow each other, and shrinks while the network is idle.
 //! At the longest period most batches are heartbeats, which only tell that trade continues.
+//! All nodes adopt the longest period, because one whose hold ended early would take the others' waiting plan for stalled links.
 //! Floods carry durations and no clock times, so the nodes' clocks need not agree. A wrong timing costs only hops or time.
 
 mod estimates;
@@ -39,7 +40,8 @@ pub struct BatchScheduler {
     /// The time of the node's last document, and until when small amounts do not wait because the network is idle.
     document_at: Time,
     idle_end: Time,
-    /// The link on which the last batch has arrived.
+    /// The last batch that the node has joined, and the link on which it has arrived.
+    last_batch: Option<Batch>,
     source: Option<LinkId>,
     /// The last time at which a link has come up, and with it debt that can wait.
     link_up_at: Time,
@@ -156,6 +158,22 @@ impl BatchScheduler {
         };
         if is_new && !self.joined_ids.contains(&batch.id) {
             self.start_batch(context, Some(link), batch);
+        } else {
+            self.extend_period(context, link, Duration::from_millis(batch.period_ms.into()));
+        }
+    }
+
+    /// Adopts and floods the `period` of the peer on `link` if that is longer than the one of the node's last batch.
+    fn extend_period(&mut self, context: &mut Context, link: LinkId, period: Duration) {
+        let period = clamp_period(context, period);
+        if let Some((started_at, batch)) = self.started_at.zip(self.last_batch)
+            && is_period_longer(period, self.period)
+        {
+            self.period = period;
+            if self.idle_end.max(context.hold.local_idle_end) <= started_at {
+                self.start_hold(context, started_at, false);
+            }
+            self.flood_batch(context, Some(link), batch);
         }
     }
 
@@ -256,13 +274,13 @@ impl BatchScheduler {
         }
     }
 
-    /// Admits the deferred debt if that is due, and floods `batch` with the node's own values on the overlay except for `source`.
+    /// Admits the deferred debt if that is due, and floods `batch`. It returns to `source` only with a longer period.
     fn start_batch(&mut self, context: &mut Context, mut source: Option<LinkId>, mut batch: Batch) {
         let now = context.now;
         let idle_time = self.started_at.map_or(Duration::MAX, |time| now - (time + self.period));
         let own_period = self.period.mul_f64(2.0 * (-idle_time.div_duration_f64(PERIOD_HALF_LIFE)).exp2());
-        let period = own_period.max(Duration::from_millis(batch.period_ms.into()));
-        (self.started_at, self.period) = (Some(now), clamp_period(context, period));
+        let source_period = Duration::from_millis(batch.period_ms.into());
+        (self.started_at, self.period) = (Some(now), clamp_period(context, own_period.max(source_period)));
         (self.has_new_document, self.source) = (false, source);
         self.join_flood(batch.id);
         // False heartbeats must not defer debt for good, so any node can turn one into a new flood.
@@ -294,12 +312,18 @@ impl BatchScheduler {
         if batch.kind == BatchKind::Idle {
             (self.idle_end, context.hold.local_idle_end) = (now + IDLE_BATCH_DURATION, now);
         }
-        let (period_ms, estimates) = (self.period.as_millis() as u32, self.estimator.get_estimates());
-        let batch = Batch { period_ms, estimates, size_sketch: context.planner.size_sketch, ..batch };
-        self.overlay.flood_message(context, source, &DiscoveryMessage::Batch(batch));
+        self.last_batch = Some(batch);
+        self.flood_batch(context, source.filter(|_| !is_period_longer(self.period, source_period)), batch);
         if [self.document_at, self.link_up_at].into_iter().any(|time| IDLE_TIMES.contains(&(now - time))) {
             self.handle_idle_check(context, 0);
         }
+    }
+
+    /// Floods `batch` with the node's own values on the overlay except for `source`.
+    fn flood_batch(&self, context: &mut Context, source: Option<LinkId>, batch: Batch) {
+        let (period_ms, estimates) = (self.period.as_millis() as u32, self.estimator.get_estimates());
+        let batch = Batch { period_ms, estimates, size_sketch: context.planner.size_sketch, ..batch };
+        self.overlay.flood_message(context, source, &DiscoveryMessage::Batch(batch));
     }
 
     /// Makes small amounts wait after the batch that has `started_at` this time, unless its period is short, the network `is_idle`, or
@@ -323,6 +347,11 @@ impl BatchScheduler {
             hold.is_urgent = self.estimator.is_credit_urgent();
         }
     }
+}
+
+/// Returns whether `period` exceeds `other_period` by more than the delays of floods explain.
+fn is_period_longer(period: Duration, other_period: Duration) -> bool {
+    period > other_period.mul_f64(MAX_PERIOD_RATIO)
 }
 
 /// Limits `period` to the range for the size of the network. A batch costs little in a small one.

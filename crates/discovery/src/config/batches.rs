@@ -9,6 +9,9 @@ pub const SUBSCRIPTION_COUNT: usize = 2;
 pub const MIN_PERIOD: Duration = Duration::from_secs(1);
 pub const MAX_PERIOD: Duration = Duration::from_secs(60);
 pub const PERIOD_HALF_LIFE: Duration = Duration::from_secs(10);
+/// A node adopts a neighbour's period that exceeds its own by this factor. Their holds then differ by at most 12 s, which is
+/// less than the grace time of a stalled link.
+pub const MAX_PERIOD_RATIO: f64 = 1.2;
 /// A batch starts at least this long after its first document, so that it covers the others of the same moment.
 pub const BATCH_DELAY: Duration = Duration::from_millis(250);
 /// A node remembers this many batches, which covers a flood that takes 64 s around a loop at the shortest period.

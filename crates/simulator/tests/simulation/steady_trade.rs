@@ -372,30 +372,18 @@ fn invoice_during_a_batch_of_one_loop_gets_its_longer_loop() {
     }
 }
 
-/// Returns whether 90% of a burst of 30 s among 100 firms is cancelled within 140 s of its end.
-fn is_burst_cleared_in_time(seed: u64) -> bool {
+#[test]
+fn burst_of_invoices_clears_within_140_seconds_of_its_end() {
     let options = GenerateOptions {
         backlog_per_firm: 0.0,
         live_rate: Some(20.0),
         live_seconds: 30,
         ..build_options(Shape::Uniform, 100)
     };
-    let (workload, options) = (generate_workload(&options).unwrap(), Options { seed, ..Options::default() });
-    let report = run_workload(&workload, options, REST_TIMEOUT, |_| ()).unwrap();
-    assert!(report.is_success() && report.silence.is_some(), "{report}");
-    report.score.seconds_to_90_percent.is_some_and(|seconds| seconds < 140.0)
-}
-
-#[test]
-fn burst_of_invoices_clears_within_140_seconds_of_its_end_with_most_seeds() {
-    assert!((0..12).into_par_iter().filter(|&seed| is_burst_cleared_in_time(seed)).count() >= 9);
-}
-
-#[test]
-#[should_panic(expected = "bug 7101")]
-fn burst_of_invoices_clears_within_140_seconds_of_its_end_with_every_seed() {
-    assert!(
-        (0..128).into_par_iter().all(is_burst_cleared_in_time),
-        "bug 7101: the burst waits for the end of the hold"
-    );
+    let workload = generate_workload(&options).unwrap();
+    (0..64).into_par_iter().for_each(|seed| {
+        let report = run_workload(&workload, Options { seed, ..Options::default() }, REST_TIMEOUT, |_| ()).unwrap();
+        assert!(report.is_success() && report.silence.is_some(), "seed {seed}: {report}");
+        assert!(report.score.seconds_to_90_percent.is_some_and(|seconds| seconds < 140.0), "seed {seed}: {report}");
+    });
 }
