@@ -171,7 +171,7 @@ fn firms_that_keep_pushes_and_adapt_do_not_stop_the_others() {
     assert_attack_fails(Attack::KeepPushes, &EVASIONS, 1);
 }
 
-/// Asserts P5 under forged floods for `known_seeds` and 1,000 further ones, up to the first miss. About 1 of 100 seeds misses,
+/// Asserts P5 under forged floods for `known_seeds` and 1,000 further ones, up to the first miss. 1 of 100 to 500 seeds misses,
 /// and any change of timing decides anew which ones do.
 #[track_caller]
 fn assert_no_seed_misses(attack: Attack, known_seeds: &[u64], bug_number: u32) {
@@ -184,7 +184,7 @@ fn assert_no_seed_misses(attack: Attack, known_seeds: &[u64], bug_number: u32) {
 #[test]
 #[should_panic(expected = "bug 516")]
 fn firms_that_keep_pushes_on_many_links_do_not_stop_the_others() {
-    assert_no_seed_misses(Attack::KeepPushes, &[516, 12_083], 516);
+    assert_no_seed_misses(Attack::KeepPushes, &[516, 12_114, 12_522], 516);
 }
 
 /// Bug 515 makes about 1 of 200 seeds miss.
@@ -203,7 +203,7 @@ fn firms_that_return_pushes_and_adapt_do_not_stop_the_others() {
 #[test]
 #[should_panic(expected = "bug 515")]
 fn firms_that_return_pushes_and_forge_floods_do_not_stop_the_others() {
-    assert_no_seed_misses(Attack::ReturnPushes(|level| level + 25), &[11_001, 11_002, 11_009, 12_170], 515);
+    assert_no_seed_misses(Attack::ReturnPushes(|level| level + 25), &[11_001, 12_114, 12_522], 515);
 }
 
 #[test]
