@@ -129,7 +129,7 @@ P1 to P5 held in all three. **The storm is gone, but most of the loss remains.**
 the spread of the runs. From 30 to 50 s, run D sent 15,000 messages of walks a second and its median machine was 62% idle. Both runs had four or five batches, and the simulated
 ones at most one. So I suspect that links which come up late at slow machines make the period grow, until small amounts wait and walks pause. That was wrong: [few fast walks](walk-population.md) has the cause.
 
-## What stands in the way
+## What stood in the way then
 
 1. **This build takes 55 to 80 s where 0.4.0 takes 45 to 49 s.** On one machine the two are equal.
 2. Both mostly wait. Without idle time, their messages would take 21 to 24 s.
@@ -145,3 +145,49 @@ the run then. The answer decides whether walks or the number of messages get the
 
 The plateau is gone: see runs F and G below. Deferred settlements came after them, and delay a lift's end by up to 1.25 s to save frames. On one machine that
 gained no time. Do they gain or cost where packets are the bound, and what is the ratio to 0.4.0 on equal machines? That needs those 100 machines once more.
+
+F and G ran on one set of 100 machines, with unpaced walks only. The others ran on a second set, in this order, with commit 37f0dd97 and fat LTO. All have the
+workload above and `--target-percent 92`, except G, which adds 150 invoices a second for 60 s. P1 to P4 held in all, and P5 in all but G, which ended before it was due.
+
+| | F | G | H | 0.4.0 | I | 0.4.0 | J |
+|---|---|---|---|---|---|---|---|
+| **To 90% (s)** | **29.7** | About 39 | **34.1** | **42.3** | **31.1** | **61.1** | **30.3** |
+| Messages per trustline until then | 23.9 | | 23.7 | 23.4 | 21.9 | 24.0 | 24.7 |
+| The limit for them, at 330,000 a second (s) | 22 | | 22 | 21 | 20 | 22 | 22 |
+| Planning: half of the machines, 90%, the last (s) | 28, 29, 31 | 54, 55, 57 | 29, 29, 34 | | 25, 26, 31 | | 27, 27, 30 |
+| Walks | 30, 31, 33 | 57, 58, 59 | 35, 35, 37 | | 32, 33, 34 | | 31, 31, 33 |
+| Lifts | 26, 27, 28 | 41, 43, 46 | 30, 31, 33 | | 26, 28, 28 | | 26, 28, 28 |
+| An invoice: the median, the slowest 1% (ms) | | 36, 238 | | | | | |
+| Cores (%): user code; kernel and interrupts | 14; 39 | 14; 38 | 11; 34 | | 12; 34 | | 13; 37 |
+| Idle; disk; hypervisor | 31; 3; 12 | 30; 3; 13 | 45; 3; 7 | | 41; 3; 11 | | 38; 3; 10 |
+| Aborted lifts | 913 | 187 | 553 | 357 | 535 | 129 | 736 |
+| Connecting (s) | 90 | 102 | 67 | 46 | 59 | 51 | 67 |
+
+The last machines of planning and walks are those of the largest hubs. The machine of the largest one is only 16 to 18% idle, and the slowest ordinary ones, which lose
+about half of their time to the hypervisor, 9 to 18%. The median machine waits for them. Deferred settlements cut the acknowledgements from 1.5 to 1.0 per trustline, and gained no
+time that these runs can show.
+
+### 4,000 processes on one machine
+
+Commit 8824c36f with thin LTO, and 0.4.0, three runs each, alternately, on a quiet VM with 32 cores. The CPU time is that of all cores, from `/proc/stat`, between the switch and 99%.
+The report's own figure has only the nodes, but runs on for some seconds after the target.
+
+| | 0.4.0 | Now | Target |
+|---|---|---|---|
+| To 90% (s) | 13.6, 13.5, 14.9 | 12.7, 14.3, 13.7 | 6 |
+| CPU time per trustline until 99% (ms) | 14.0, 12.8, 15.4 | 9.1, 9.4, 9.7 | 8 |
+| The report's figure (ms) | 15.6, 14.6, 16.7 | 10.7, 11.1, 11.0 | |
+| Frames per trustline | 62, 65, 60 | 48, 49, 47 | |
+| Commits, in thousands | 251, 243, 262 | 339, 332, 338 | |
+| Cores until 90%: idle; waiting for the disk (%) | | 32 to 36; 17 to 19 | |
+
+Starting and connecting takes 33 s against 23. With 400 nodes, a node makes 33 commits and sends 71 frames meanwhile, against 24 and 51, and uses 30% more CPU time. The new
+messages are those of the recovery record, and the profile has no other peak.
+
+## What stands in the way
+
+1. **On one machine, the shared disk.** The CPU time fell by a third and the time did not, because the commits rose by a third. A saturated disk passes 17,000 to 21,000 syncs a second,
+   so 336,000 take 16 to 20 s of the 26 s that a run clears. Why they rose is not traced: unpaced walks and the pacer's new measure are the candidates. 6 s needs fewer syncs.
+2. **On 100 machines, the messages.** The runs take 1.4 to 1.6 times their limit. Over half of the messages are the planner's and the switch's, and
+   [no cheaper first plan](planner-cost.md) was found. Nothing is lifted in the first 8 s, and two thirds by 16 s.
+3. The slowest 1% of the invoices spend 202 of their 386 ms at the peer. The target for that percentile is 100 ms.
