@@ -59,3 +59,13 @@ waited 300 s for a sync and failed, and that many lost hosts end a run.
 
 A test on one machine gives two of 21 hosts wrong addresses of each other. With 8 invoices for each firm, generating 200,000 firms takes
 3.6 s and 343 MB, so each host now does that itself. Their optimum takes 16 to 28 s, beside the set-up.
+
+## Faults at full size
+
+One machine holds about 4,000 processes, and cannot lose power for some of them. Two questions therefore need many machines.
+
+1. **Do invoices on the other trustlines keep their p99 while the largest hub is killed at peak traffic?** That hub has 10,000 trustlines only among 40,000 firms,
+   and its partners' redials and new plans share a real network with the invoices. The smallest such network is 100 machines with two cores.
+2. **Do P1 to P5 hold among 200,000 firms when ten of 1,000 machines lose power during the lifts?** That has never run. One core for each ordinary machine suffices.
+
+Ten machines rehearse both first, because a mistake in the timing has already cost one run of the second its power loss.
