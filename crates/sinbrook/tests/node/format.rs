@@ -23,7 +23,7 @@ use crate::support::{TestNode, build_command, get_error, wait_for_agreement, wai
 
 /// Stands for format 5 as release 0.4.0 itself has written it.
 const RELEASED_FORMAT_5: u8 = u8::MAX;
-const FORMAT_VERSIONS: [u8; 8] = [1, 2, 3, 4, 5, RELEASED_FORMAT_5, 6, 7];
+const FORMAT_VERSIONS: [u8; 9] = [1, 2, 3, 4, 5, RELEASED_FORMAT_5, 6, 7, 8];
 
 fn get_fixture_path(file_name: &str) -> String {
     format!("{}/tests/fixtures/{file_name}", env!("CARGO_MANIFEST_DIR"))
@@ -324,14 +324,14 @@ const STORED_FIELDS: [(&str, &[&str]); 5] = [
 fn keeps_each_source_from_format_6_on_in_a_directory_an_encrypted_backup_and_a_recovery_record() {
     for names in [["winery", "bar"], ["orchard", "grocer"], ["nursery", "florist"], ["brewery", "inn"]] {
         for origin in ["directory", "backup", "record"] {
-            (6..=7).for_each(|format_version| check_source(format_version, names, origin));
+            (6..=8).for_each(|format_version| drop(check_source(format_version, names, origin)));
         }
     }
 }
 
 /// Starts the first of `names` from `origin`, and compares its lists with those of the archive. The thief does not run,
 /// so its log can only come from that origin.
-fn check_source(format_version: u8, names @ [name, peer_name]: [&str; 2], origin: &str) {
+fn check_source(format_version: u8, names @ [name, peer_name]: [&str; 2], origin: &str) -> (TempDir, [TestNode; 2]) {
     let archive = extract_archive(format_version);
     let get_path = |suffix: &str| archive.path().join(format!("{name}{suffix}"));
     let read_json = |list: &str| -> Value {
@@ -379,11 +379,12 @@ fn check_source(format_version: u8, names @ [name, peer_name]: [&str; 2], origin
     }
     verify_statement(&get_path(".json"));
     verify_log(node, peer_name);
+    (archive, nodes)
 }
 
 #[test]
 fn keeps_the_provisional_amounts_from_format_6_on_until_they_are_final() {
-    (6..=7).for_each(check_provisional_amounts);
+    (6..=8).for_each(check_provisional_amounts);
 }
 
 fn check_provisional_amounts(format_version: u8) {
@@ -403,9 +404,9 @@ fn check_provisional_amounts(format_version: u8) {
 }
 
 #[test]
-fn keeps_the_logins_authors_and_audit_records_of_format_7() {
-    for origin in ["directory", "backup"] {
-        let archive = extract_archive(7);
+fn keeps_the_logins_authors_and_audit_records_from_format_7_on() {
+    for (format_version, origin) in (7..=8).flat_map(|version| [(version, "directory"), (version, "backup")]) {
+        let archive = extract_archive(format_version);
         let read_file = |file_name: &str| fs::read_to_string(archive.path().join(file_name)).unwrap();
         let mut nodes = ["press", "shop"].map(|name| load_node(&archive, name));
         if origin == "backup" {
@@ -426,6 +427,33 @@ fn keeps_the_logins_authors_and_audit_records_of_format_7() {
             assert_eq!(get_error(get_access("former.token")).0, 401);
             let credentials = json!({"name": "Anna", "password": "flour and water"});
             connect_client("").post::<Value>("/v1/session", &credentials).unwrap();
+        }
+    }
+}
+
+#[test]
+fn keeps_the_entry_blocks_bank_details_payment_runs_and_connector_of_format_8() {
+    for origin in ["directory", "backup", "record"] {
+        let (archive, nodes) = check_source(8, ["weaver", "dyer"], origin);
+        let read_file = |file_name: &str| fs::read_to_string(archive.path().join(file_name)).unwrap();
+        let read_json = |list: &str| serde_json::from_str::<Value>(&read_file(&format!("weaver-{list}.json"))).unwrap();
+        let weaver = &nodes[0];
+        for list in ["payment-runs", "supplier-accounts"] {
+            let expected = read_json(list);
+            let fields: Vec<_> = expected["items"][0].as_object().unwrap().keys().map(String::as_str).collect();
+            assert_eq!(list_fields(weaver, &[list], &fields), select_fields(&expected, &fields), "{origin}");
+        }
+        assert_eq!(weaver.run_json(&["bank-details"]), read_json("bank-details"), "{origin}");
+        let (runs, path) = (read_json("payment-runs"), archive.path().join("again.xml"));
+        weaver.run_json(&[
+            "payment-file",
+            runs["items"][1]["id"].as_str().unwrap(),
+            "--output",
+            path.to_str().unwrap(),
+        ]);
+        assert_eq!(read_file("again.xml"), read_file("weaver-run.xml"), "{origin}");
+        if origin == "directory" {
+            assert_eq!(weaver.run_json(&["connector"])["program"], read_json("connector")["program"]);
         }
     }
 }
