@@ -11,7 +11,7 @@ it after one second without an answer ([805](bugs/805.md)).
 | Wait for all holders after each start | Safe once any holder has the ending. One firm on holiday then stops, for three days, every trustline that had a document queued overnight |
 | Wait a longer fixed time | Moves the bug |
 | Note each refusal in the log | Needs no holder, but does nothing for withdrawals, whose peer is away |
-| Let new documents pass the waiting ones | Breaks the order of documents after an ordinary restart |
+| Let new documents pass the waiting ones | Breaks the order of documents after an ordinary restart. It was [built later](#passing-the-waiting-documents) for invoices |
 | **Quorums** (chosen) | A refusal is listed once a majority has it. Documents of earlier runs are sent once half have answered. One absent holder delays neither |
 
 Until it is listed, a refused document stays in the outbox with the reason `holders`. It is never sent again, and restricts nothing. Its setting has the cause, so
@@ -26,9 +26,29 @@ sees the same in both. So it either sends a withdrawn invoice, or lets one absen
 For a block, a write-off or a revoked login, the same two runs have no queued document. The node would have to refuse every invoice, lift and login after each start
 until the holders answer, which breaks P4 and P5 for loops whose nodes all run. So those decisions return with the first holder that has them.
 
-## Second reading
-The two quorums share a holder only while the list of holders is unchanged, so [805](bugs/805.md) is open for absences of over three days. Two absent holders also delay new
-invoices ([7751](bugs/7751.md)).
+## Replaced holders
+The two quorums share a holder only while the list of holders is unchanged, so an absence of over three days sent a withdrawn document ([805](bugs/805.md)).
+
+| Option | Result |
+|---|---|
+| Count only the holders of the start | A second restart, or a record that returns from the new holders, forgets them |
+| Replace no holder while a document waits | Every later decision then has too few copies |
+| Refuse the waiting documents at the replacement | A timeout would end documents that the owner was told are queued |
+| **Store each replaced list as a setting** (chosen) | It is part of the record. Half of each list must answer, and the owner's confirmation deletes it |
+
+The test with a second loss found another bug: the endings of a record were applied only if it was the newest so far. The newest can stem from an old disk.
+
+## Passing the waiting documents
+Two absent holders stopped all later documents of a trustline ([7751](bugs/7751.md)). A waiting document now counts as blocked, for which rules of order exist.
+
+| Later document | Rule | Why |
+|---|---|---|
+| An invoice | Passes. A rejection only blocks it | Its order decides only which document a limit refuses |
+| An imported invoice behind a statement | Waits | The statement lacks it, and would end it |
+| Any document behind a lower limit, other tighter terms or a closure | Waits, at both ends | The owner has forbidden it before it was issued |
+| Every other document | Waits, and invoices pass it | Its amount or its effect may depend on the earlier ones. A waiting hold or payment stops set-offs as before |
+
+The waiting documents leave on no timeout. Once their peer is connected, `sinbrook attention` lists them as `unconfirmed_documents`.
 
 ## Wrong guess
 The first version still sent the invoice. The withdrawal arrived on a synced trustline, where a document of an earlier run counted as possibly sent.

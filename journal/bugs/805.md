@@ -1,8 +1,8 @@
 # A rollback of the whole directory undoes decisions, and lost disks lose documents
 
 **Status:** Fixed by the [recovery record](../recovery-record.md). What no holder has received is a [documented outcome](../split-attribution.md#second-reading-of-the-proofs). An old copy waited only a second for holders that had a withdrawal; [quorums](../ended-documents.md) fix that
-(`rollback_does_not_undo_a_withdrawal_that_late_holders_have`). Open: after three days, partners that never had the record replace absent holders, and their answers count
-(`rollback_does_not_undo_a_withdrawal_that_replaced_holders_have`, expected to fail). Counting only the holders of the start would close that, but leave [7751](7751.md) without any bound.
+(`rollback_does_not_undo_a_withdrawal_that_late_holders_have`). After three days, partners that never had the record replaced absent holders, and their answers counted. The
+[replaced list is now stored](../ended-documents.md#replaced-holders) (`rollback_does_not_undo_a_withdrawal_that_replaced_holders_have`).
 The rest describes 0.4.0.
 
 **Found by:** The documents (by models).

@@ -45,6 +45,8 @@ pub struct LinkStatus {
     pub reservations: Vec<ReservationStatus>,
     /// The number of documents in the outbox.
     pub pending_count: usize,
+    /// How many of them come from an earlier run, and wait for the holders of the recovery record or for the owner.
+    pub unconfirmed_count: usize,
     /// The protocol violation that ended the last connection.
     pub violation: Option<String>,
     /// Neither of the two logs continues the other.

@@ -82,11 +82,11 @@ impl Service {
         };
         self.local_settings.update(change_settings).await?;
         self.apply_schedule().await;
+        let now = self.engine.read_time();
         if confirmed_restore.is_some() {
-            let now = self.engine.read_time();
             self.engine.update(move |node| node.confirm_restore(now)).await;
         } else if change.enabled.is_some() {
-            self.engine.update(Node::confirm_outbox).await;
+            self.engine.update(move |node| node.confirm_outbox(now)).await;
         }
         self.engine.store_decisions().await;
         Ok(self.get_clearing().await)

@@ -187,6 +187,11 @@ impl Replica {
             Rejection::Invalid(_) | Rejection::OverLimit { .. } if self.waits_for_opening(position) => {
                 return self.block_document(position, effects);
             }
+            Rejection::Invalid(_) | Rejection::OverLimit { .. } | Rejection::NotOpen
+                if self.outbox.follows_unconfirmed(position) =>
+            {
+                return self.block_document(position, effects);
+            }
             Rejection::Duplicate | Rejection::Conflict => get_conflict(document),
             rejection => rejection,
         };

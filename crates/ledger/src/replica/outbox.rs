@@ -20,8 +20,6 @@ pub(super) struct PendingDocument {
     pub was_blocked: bool,
     /// It comes from a backup, and is not sent until the owner confirms the restore.
     pub is_paused: bool,
-    /// It comes from the disk, and is not sent until the holders show that no lost run has withdrawn or refused it.
-    pub awaits_holders: bool,
     /// Why and when an earlier run has refused it.
     pub earlier_rejection: Option<Box<(Rejection, Time)>>,
     /// [`Outbox::unblock_count`] when it was last proposed.
@@ -49,8 +47,10 @@ pub(super) struct Outbox {
     /// The position of each document under each [`Restriction`] that applies to it.
     restrictions: BTreeSet<(Restriction, u64)>,
     unsent: BTreeSet<u64>,
-    /// The unsent documents that [`Outbox::find_unsent`] has found paused. One that was sent before its pause is not among them.
+    /// The unsent documents that were found paused or deferred. One that was sent before its pause is not among them.
     skipped: BTreeSet<u64>,
+    /// The documents from the disk that are not sent until the holders show that no lost run has withdrawn or refused them.
+    unconfirmed: BTreeSet<u64>,
     blocked: Vec<u64>,
     /// The refused documents whose refusal is not listed yet. They are never sent again, and restrict nothing.
     refused: BTreeMap<u64, (Rejection, Time)>,
@@ -178,7 +178,6 @@ impl Outbox {
                 is_blocked: false,
                 was_blocked: false,
                 is_paused: false,
-                awaits_holders: false,
                 earlier_rejection: None,
                 unblock_count: 0,
             },
@@ -200,9 +199,18 @@ impl Outbox {
         let Some(pending) = self.documents.get_mut(&position) else { return };
         pending.requests.push(request);
         pending.may_be_logged |= may_be_logged;
-        pending.awaits_holders = false;
-        if std::mem::take(&mut pending.is_paused) && self.skipped.remove(&position) {
+        pending.is_paused = false;
+        if self.skipped.remove(&position) {
             self.unsent.insert(position);
+        }
+        self.confirm_document(position);
+    }
+
+    /// Resumes the deferred documents that only the unconfirmed one at `position` precedes.
+    fn confirm_document(&mut self, position: u64) {
+        if self.unconfirmed.remove(&position) {
+            let end = self.unconfirmed.first().copied().unwrap_or(u64::MAX);
+            self.unsent.extend(self.skipped.extract_if(..end, |_| true));
         }
     }
 
@@ -230,6 +238,7 @@ impl Outbox {
         }
         self.unsent.remove(&position);
         self.skipped.remove(&position);
+        self.confirm_document(position);
     }
 
     pub fn remove(&mut self, position: u64) -> Option<PendingDocument> {
@@ -258,28 +267,38 @@ impl Outbox {
         self.unsent.append(&mut self.skipped);
     }
 
-    /// Sets [`PendingDocument::awaits_holders`] of each document.
-    pub fn set_awaits_holders(&mut self, awaits_holders: bool) {
-        self.documents.values_mut().for_each(|pending| pending.awaits_holders = awaits_holders);
+    /// Makes the documents from the disk unconfirmed, or confirms all.
+    pub fn set_unconfirmed(&mut self, is_unconfirmed: bool) {
+        let positions = if is_unconfirmed { self.list_restored_positions() } else { Vec::new() };
+        self.unconfirmed = positions.into_iter().filter(|position| !self.refused.contains_key(position)).collect();
+        self.unsent.append(&mut self.skipped);
     }
 
-    /// Returns whether the document at `position` is refused, or is unsent behind one that awaits the holders.
+    pub fn get_unconfirmed(&self) -> &BTreeSet<u64> {
+        &self.unconfirmed
+    }
+
+    /// Returns whether the document at `position`, or an earlier one, is unconfirmed.
+    pub fn follows_unconfirmed(&self, position: u64) -> bool {
+        self.unconfirmed.first().is_some_and(|&first| first <= position)
+    }
+
+    /// Returns whether the document at `position` is refused, or cannot pass an unconfirmed one.
     pub fn awaits_holders(&self, position: u64) -> bool {
-        let first = self.unsent.first().and_then(|first| self.documents.get(first));
-        self.refused.contains_key(&position)
-            || (self.unsent.contains(&position) && first.is_some_and(|pending| pending.awaits_holders))
+        let is_waiting = self.is_unsent(position) || self.get(position).is_some_and(|pending| pending.is_blocked);
+        self.refused.contains_key(&position) || (is_waiting && self.follows_unconfirmed(position))
     }
 
     pub fn has_unsent(&self) -> bool {
         !self.unsent.is_empty()
     }
 
-    /// Returns the position of the first unsent document that is neither paused nor refused, unless it awaits the holders.
+    /// Returns the position of the first unsent document that is neither paused nor refused.
     pub fn find_unsent(&mut self) -> Option<u64> {
         while let Some(&position) = self.unsent.first() {
             let pending = self.documents.get(&position).filter(|_| !self.refused.contains_key(&position));
-            if let Some(pending) = pending.filter(|pending| !pending.is_paused) {
-                return (!pending.awaits_holders).then_some(position);
+            if pending.is_some_and(|pending| !pending.is_paused) {
+                return Some(position);
             }
             self.skipped.extend(self.unsent.pop_first());
         }
@@ -317,6 +336,13 @@ impl Outbox {
         if let Some(pending) = self.documents.get_mut(&position) {
             (pending.may_be_logged, pending.is_blocked, pending.was_blocked) = (false, true, true);
         }
+    }
+
+    /// Blocks the document at `position` until no unconfirmed one is at or before it.
+    pub fn defer_document(&mut self, position: u64) {
+        self.suspend_document(position);
+        self.skipped.insert(position);
+        self.index_restrictions(position);
     }
 
     pub fn unblock_documents(&mut self) {

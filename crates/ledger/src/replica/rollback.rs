@@ -10,7 +10,8 @@
 use super::signed_log::SignedLog;
 use super::{Clocks, Replica};
 use crate::{
-    Document, Effects, Entry, LedgerEffect, LedgerMessage, Operation, OutboxRecord, Rejection, SignedHead, Time,
+    Document, DocumentBody, DocumentKind, Effects, Entry, LedgerEffect, LedgerMessage, Operation, OutboxRecord,
+    Rejection, Setting, SignedHead, Time,
 };
 
 const CAUSE: &str =
@@ -58,9 +59,32 @@ impl Replica {
         effects.emit(LedgerEffect::HoldsChanged(self.connection.link));
     }
 
-    /// Stops or resumes the sending of the documents that are queued now, and so of those behind them.
+    /// Stops or resumes the sending of the documents of earlier runs. Only new invoices pass them.
     pub fn set_awaits_holders(&mut self, awaits_holders: bool) {
-        self.outbox.set_awaits_holders(awaits_holders);
+        self.outbox.set_unconfirmed(awaits_holders);
+    }
+
+    /// Returns how many documents of earlier runs wait for the holders.
+    pub fn count_unconfirmed_documents(&self) -> usize {
+        self.outbox.get_unconfirmed().len()
+    }
+
+    /// Returns whether `document` at `position` waits for the holders. A new invoice does not, and a rejection that the
+    /// documents before it might have prevented only blocks it.
+    pub(super) fn must_await_holders(&self, position: u64, document: &Document) -> bool {
+        self.outbox.follows_unconfirmed(position)
+            && (document.get_kind() != DocumentKind::Invoice || self.outbox.get_unconfirmed().contains(&position))
+    }
+
+    /// Returns whether `document` changes terms that may forbid later documents of either end, so that none may pass it.
+    pub(super) fn tightens_terms(&self, document: &Document) -> bool {
+        let terms = self.get_latest_state().parties[self.side].terms;
+        let is_tightening = |setting: &Setting| match *setting {
+            Setting::GrantedLimit(limit) => limit < terms.granted_limit,
+            Setting::AcceptedLimit(limit) => limit < terms.accepted_limit,
+            _ => !setting.is_open_or_profile(),
+        };
+        document.body == DocumentBody::Close || document.get_settings().iter().any(is_tightening)
     }
 
     /// Returns the outbox position that follows the documents of earlier runs.
@@ -108,9 +132,10 @@ impl Replica {
     /// Resolves the outdated and the waiting documents that the synced log has, and refuses the other outdated ones.
     pub(super) fn check_restored_documents(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
         for position in Vec::from_iter(self.outbox.get_positions()) {
+            let is_unconfirmed = self.outbox.get_unconfirmed().contains(&position);
             let pending = self.outbox.get_mut(position);
             let Some(pending) =
-                pending.filter(|pending| pending.is_paused || pending.awaits_holders || pending.record.is_outdated)
+                pending.filter(|pending| pending.is_paused || is_unconfirmed || pending.record.is_outdated)
             else {
                 continue;
             };

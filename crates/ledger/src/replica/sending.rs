@@ -69,6 +69,12 @@ impl Replica {
             let is_taken = predecessor.map(|earlier| earlier.is_blocked || earlier.is_paused);
             if let Some(result) = self.find_pending_result(position, effects) {
                 self.resolve_document(position, result, clocks, effects);
+            } else if self.must_await_holders(position, document) {
+                if self.tightens_terms(document) {
+                    return;
+                }
+                self.outbox.defer_document(position);
+                self.queue_document(position, clocks, effects);
             } else if is_taken == Some(true) {
                 self.resolve_document(position, Err(Rejection::Conflict), clocks, effects);
             } else if is_taken.is_some() || self.depends_on_proposals(&submission) || self.attests_proposals(document) {

@@ -34,6 +34,16 @@ impl Collector<'_> {
             );
             add_problem(AttentionKind::LogConflict, message);
         }
+        if let count @ 1.. = status.unconfirmed_count
+            && status.is_synced
+        {
+            let message = format!(
+                "{count} queued document(s) to {name} from before the last start wait, because the partners that would \
+                 know of a withdrawal are offline. Withdraw those that no longer apply, and confirm the others by setting \
+                 clearing to on or off."
+            );
+            add_problem(AttentionKind::UnconfirmedDocuments, message);
+        }
         if let Some(count) = status.lost_entry_count {
             let message = match count {
                 0 => format!(

@@ -62,6 +62,8 @@ pub enum AttentionKind {
     LostEntries,
     /// The node was restored, and its owner has not confirmed that. The item concerns all trustlines.
     Restored,
+    /// Documents from before a restart wait for absent holders of the recovery record, or for the owner's confirmation.
+    UnconfirmedDocuments,
     /// A supplier has stated another bank account, and gets no payment until an owner decides.
     ChangedBankDetails,
     /// A set-off changed only one of this firm's two debts.

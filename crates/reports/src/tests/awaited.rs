@@ -129,6 +129,15 @@ fn write_off_hides_no_damage_of_the_log() {
 }
 
 #[test]
+fn unconfirmed_documents_need_attention_once_their_peer_is_connected() {
+    let network = Network::new(&["Mill", "Bakery"]);
+    for (is_synced, expected) in [(false, &[][..]), (true, &["unconfirmed_documents Bakery null"])] {
+        let status = LinkStatus { is_synced, unconfirmed_count: 2, ..LinkStatus::default() };
+        assert_eq!(describe_attention(&network, &network.build_ledger(0), status), expected);
+    }
+}
+
+#[test]
 fn wrong_clocks_need_attention() {
     let mut network = Network::new(&["Mill", "Bakery"]);
     let ledger = network.build_ledger(0);

@@ -198,39 +198,83 @@ fn rollback_does_not_undo_a_withdrawal_that_late_holders_have() {
     }
 }
 
-/// All holders have the withdrawal. The partners that replace them after three days count as answers.
+/// All holders have the withdrawal. The partners that replace them after three days do not, also after a restart, or
+/// when the record returns from them.
 #[test]
-#[should_panic(expected = "bug 805")]
 fn rollback_does_not_undo_a_withdrawal_that_replaced_holders_have() {
-    let mut simulation = queue_invoice_to_absent_customer();
-    let backup = simulation.take_backup(OWNER);
-    withdraw_document(&mut simulation, CUSTOMER, "queued");
-    simulation.run_for(3 * SECOND);
-    simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::OldDisk(backup)), MINUTE);
-    stop_firms(&mut simulation, &HOLDERS, 5 * DAY);
-    for day_index in 0..6 {
-        simulation.run_for(DAY);
-        assert_eq!(simulation.post_document(OWNER, THIEF, build_invoice(format!("{day_index}"), CENT)), SAVED);
-        simulation.run_for(HOUR);
+    for second_crash in [None, Some(CrashKind::Kill), Some(CrashKind::EmptyDisk)] {
+        let mut simulation = queue_invoice_to_absent_customer();
+        let backup = simulation.take_backup(OWNER);
+        withdraw_document(&mut simulation, CUSTOMER, "queued");
+        simulation.run_for(3 * SECOND);
+        simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::OldDisk(backup)), MINUTE);
+        stop_firms(&mut simulation, &HOLDERS, 5 * DAY);
+        for day_index in 0..6 {
+            simulation.run_for(DAY);
+            assert_eq!(simulation.post_document(OWNER, THIEF, build_invoice(format!("{day_index}"), CENT)), SAVED);
+            simulation.run_for(HOUR);
+            if let Some(kind) = second_crash.filter(|_| day_index == 3) {
+                assert!(list_holders(&simulation).contains(&THIEF));
+                simulation.start_fault(FaultKind::Crash(OWNER, kind), SECOND);
+            }
+        }
+        assert!(list_invoices(&simulation, CUSTOMER, OWNER).is_empty(), "{second_crash:?}");
+        assert_eq!(simulation.get_view(OWNER, CUSTOMER).pending_count, 0, "{second_crash:?}");
     }
-    assert!(list_invoices(&simulation, CUSTOMER, OWNER).is_empty(), "bug 805: the withdrawn invoice is saved");
 }
 
-/// No disk is lost, and both ends run. The new invoice waits behind the one from before the restart.
-#[test]
-#[should_panic(expected = "bug 7751")]
-fn new_invoice_to_a_connected_customer_is_saved_while_two_holders_are_off() {
+/// Restarts the owner of a queued invoice and of `documents`, while two holders are off for two weeks.
+fn restart_without_two_holders(documents: &[Document]) -> Simulation {
     let mut simulation = queue_invoice_to_absent_customer();
+    for document in documents {
+        assert_eq!(simulation.post_document(OWNER, CUSTOMER, document.clone()), QUEUED);
+    }
     stop_firms(&mut simulation, &[OWNER], SECOND);
     stop_firms(&mut simulation, &HOLDERS[..2], 14 * DAY);
     simulation.run_for(2 * MINUTE);
     assert!(simulation.get_view(OWNER, CUSTOMER).is_synced);
+    simulation
+}
+
+/// No disk is lost, and both ends run. The new invoice passes the one from before the restart.
+#[test]
+fn new_invoice_to_a_connected_customer_is_saved_while_two_holders_are_off() {
+    let mut simulation = restart_without_two_holders(&[]);
     let start = simulation.get_time();
     simulation.post_document(OWNER, CUSTOMER, build_invoice("new", CENT));
     let is_saved = |simulation: &Simulation| list_invoices(simulation, CUSTOMER, OWNER).contains(&"new".into());
     assert!(simulation.run_until_condition(15 * DAY, is_saved));
     let delay = simulation.get_time() - start;
-    assert!(delay <= 10 * SECOND, "bug 7751: the invoice is saved after {delay:?}");
+    assert!(delay <= 10 * SECOND, "the invoice is saved after {delay:?}");
+    simulation.run_for(15 * DAY);
+    assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER), ["new", "queued"]);
+}
+
+/// An invoice passes neither a lower limit, nor a higher one that it needs. Both wait, and nothing is refused.
+#[test]
+fn new_invoice_passes_no_waiting_limit_that_decides_it() {
+    let build_limit = |limit: Amount| Document {
+        number: limit.to_string(),
+        body: DocumentBody::Amend(vec![Setting::GrantedLimit(limit)]),
+    };
+    let mut simulation = restart_without_two_holders(&[build_limit(Amount(2))]);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("new", CENT)), QUEUED);
+    let now = simulation.get_time();
+    simulation.update_node(OWNER, |node| node.confirm_outbox(now));
+    simulation.run_for(SECOND);
+    assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER), ["queued", "new"]);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_limit(Amount(3))), SAVED);
+
+    stop_firms(&mut simulation, &[CUSTOMER], MINUTE);
+    simulation.run_for(10 * SECOND);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_limit(LIMIT)), QUEUED);
+    stop_firms(&mut simulation, &[OWNER], SECOND);
+    simulation.run_for(2 * MINUTE);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("large", DEBT)), QUEUED);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("small", CENT)), SAVED);
+    simulation.run_for(15 * DAY);
+    assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER), ["queued", "new", "small", "large"]);
+    assert!(simulation.get_disk(OWNER).get_refusals().is_empty());
 }
 
 #[test]

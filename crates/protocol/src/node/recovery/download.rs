@@ -131,6 +131,7 @@ impl Node {
 
     fn announce_recovered_settings(&mut self) {
         self.recovery.unapplied_count += 1;
+        self.recovery.has_merged_settings = true;
         self.effects.require_sync();
         self.effects.emit_when_durable(Effect::Output(Output::SettingsRecovered));
     }
@@ -329,7 +330,7 @@ impl Node {
         sessions.filter_map(|session| session.download.as_ref()?.deadline).min()
     }
 
-    /// Adds the documents of the newest record to the outbox, and takes out those that a lost run has ended.
+    /// Adds the documents of the newest record to the outbox.
     pub(super) fn restore_outbox(&mut self, now: Time) {
         let Some(RecoveredOutbox { stamp, documents }) = self.recovery.recovered_outbox.take() else { return };
         for ((link, position), record) in documents {
@@ -340,7 +341,6 @@ impl Node {
             self.links[link.get_index()].replica.import_document(position, record, &mut self.effects);
             self.activate_link(link);
         }
-        self.repeat_ended_documents();
         self.recovery.recovered_until = Some(stamp);
         self.write_value(RECOVERED_UNTIL_KEY.into(), &stamp);
         self.effects.require_sync();

@@ -2,6 +2,7 @@
 //!
 //! Each such ending is a setting of the recovery record. A refusal is listed once a majority of the holders has it, and
 //! the documents of earlier runs are sent once half of the holders have answered. The two sets always share a holder.
+//! So a list of holders that is replaced meanwhile is stored, and half of it must still answer.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +10,10 @@ use crate::ledger::{Rejection, WithdrawError};
 use crate::node::Node;
 use crate::recovery::{ENDED_SECTION, REFUSED, WITHDRAWN};
 use crate::storage::{Record, format_setting_key};
-use crate::{LinkId, Time, TrustlineId, wire};
+use crate::{LinkId, PublicKey, Time, TrustlineId, wire};
+
+/// The section and the key of the setting with the replaced lists of holders that may know of an ending.
+const FORMER_HOLDERS: (&str, &str) = ("former_holders", "awaited");
 
 /// A refused document that the owner still sees as queued.
 pub(super) struct UnlistedRefusal {
@@ -63,11 +67,65 @@ impl Node {
     }
 
     /// Takes the owner's word that the documents of earlier runs still apply, so that they no longer wait for the holders.
-    pub fn confirm_outbox(&mut self) {
+    pub fn confirm_outbox(&mut self, now: Time) {
         self.set_outbox_waiting(false);
+        self.store_former_holders(now, Vec::new());
     }
 
-    /// Stops or resumes the sending of the documents that are queued now.
+    /// Returns how many documents of earlier runs on `link` wait for the holders, or for [`Node::confirm_outbox`].
+    pub fn count_unconfirmed_documents(&self, link: LinkId) -> usize {
+        self.links[link.get_index()].replica.count_unconfirmed_documents()
+    }
+
+    fn has_unconfirmed_documents(&self) -> bool {
+        self.recovery.is_outbox_waiting && self.iter_links().any(|link| self.count_unconfirmed_documents(link) > 0)
+    }
+
+    /// Reads the former holders from the disk or from a merged record, and makes the documents of earlier runs wait for them.
+    pub(super) fn load_former_holders(&mut self) {
+        self.recovery.former_holders =
+            self.find_value(&format_setting_key(FORMER_HOLDERS.0, FORMER_HOLDERS.1)).unwrap_or_default();
+        if self.recovery.is_outbox_waiting || !self.recovery.former_holders.is_empty() {
+            self.recovery.is_outbox_waiting = false;
+            self.set_outbox_waiting(true);
+        }
+    }
+
+    fn store_former_holders(&mut self, now: Time, lists: Vec<Vec<PublicKey>>) {
+        if self.recovery.former_holders != lists {
+            let value = (!lists.is_empty()).then(|| wire::encode(&lists));
+            self.write_setting(now, FORMER_HOLDERS.0, FORMER_HOLDERS.1, value);
+            self.recovery.former_holders = lists;
+        }
+    }
+
+    fn get_holder_keys(&self) -> Vec<PublicKey> {
+        self.recovery.locator.holders.iter().map(|(key, _)| *key).collect()
+    }
+
+    fn has_quorum(&self, holder_keys: &[PublicKey]) -> bool {
+        let links = holder_keys.iter().filter_map(|&key| self.find_peer_link(key));
+        2 * links.filter(|link| self.recovery.answers.contains_key(link)).count() >= holder_keys.len()
+    }
+
+    /// Keeps the unconfirmed documents waiting for the current holders, whose list is about to change.
+    pub(super) fn retain_former_holders(&mut self, now: Time) {
+        let (holder_keys, mut lists) = (self.get_holder_keys(), self.recovery.former_holders.clone());
+        if !self.has_quorum(&holder_keys) && !lists.contains(&holder_keys) && self.has_unconfirmed_documents() {
+            lists.push(holder_keys);
+            self.store_former_holders(now, lists);
+        }
+    }
+
+    /// Resumes the documents of earlier runs once half of each list of holders has answered.
+    pub(super) fn review_outbox(&mut self, now: Time) {
+        let has_former_quorums = self.recovery.former_holders.iter().all(|keys| self.has_quorum(keys));
+        if self.has_quorum(&self.get_holder_keys()) && (has_former_quorums || !self.has_unconfirmed_documents()) {
+            self.confirm_outbox(now);
+        }
+    }
+
+    /// Stops or resumes the sending of the documents of earlier runs.
     pub(super) fn set_outbox_waiting(&mut self, is_waiting: bool) {
         if std::mem::replace(&mut self.recovery.is_outbox_waiting, is_waiting) != is_waiting {
             for link in self.iter_links() {

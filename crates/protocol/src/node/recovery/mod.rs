@@ -100,6 +100,8 @@ pub(super) struct Recovery {
     answers: BTreeMap<LinkId, bool>,
     /// The [`Output::SettingsRecovered`](super::Output::SettingsRecovered) that the driver has yet to confirm.
     unapplied_count: usize,
+    /// The outbox has yet to follow the settings of a fetched record.
+    has_merged_settings: bool,
     recovered_outbox: Option<RecoveredOutbox>,
     recovered_until: Option<Time>,
     confirmed_at: Option<Time>,
@@ -118,6 +120,8 @@ pub(super) struct Recovery {
     changes: Changes,
     /// The documents of earlier runs wait for half of the holders.
     is_outbox_waiting: bool,
+    /// They also wait for half of each of these lists, which were replaced meanwhile.
+    former_holders: Vec<Vec<PublicKey>>,
     /// The refusals that too few holders have, by the key of their setting.
     unlisted_refusals: BTreeMap<String, UnlistedRefusal>,
     /// The partners that have refused the record on their last connection.
@@ -157,8 +161,9 @@ impl Node {
         }
         if self.is_restored() || !self.recovery.locator.holders.is_empty() {
             self.recovery.gate = Gate::Closed { deadline: None };
-            self.set_outbox_waiting(true);
+            self.recovery.is_outbox_waiting = true;
         }
+        self.load_former_holders();
         self.repeat_ended_documents();
     }
 
@@ -204,6 +209,7 @@ impl Node {
     pub fn confirm_restore(&mut self, now: Time) {
         if self.is_restored() {
             self.finish_restore(now);
+            self.confirm_outbox(now);
             let confirmed_at = now.shift(self.wall_clock_offset);
             self.write_value(CONFIRMED_AT_KEY.into(), &confirmed_at);
             (self.recovery.confirmed_at, self.recovery.needs_review) = (Some(confirmed_at), true);
@@ -393,7 +399,6 @@ impl Node {
             }
         }
         self.delete_records(IGNORED_LOGS_KEY.into());
-        self.set_outbox_waiting(false);
         self.leave_restored_mode(now);
     }
 
@@ -415,8 +420,13 @@ impl Node {
                 self.finish_restore(now);
             }
             self.restore_outbox(now);
-            if has_quorum && !self.is_restored() {
-                self.set_outbox_waiting(false);
+            // An older record than the restored one can have an ending too, if it is of another run.
+            if std::mem::take(&mut self.recovery.has_merged_settings) {
+                self.repeat_ended_documents();
+                self.load_former_holders();
+            }
+            if !self.is_restored() {
+                self.review_outbox(now);
             }
         }
     }

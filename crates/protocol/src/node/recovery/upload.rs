@@ -261,6 +261,7 @@ impl Node {
         if holders == BTreeSet::from_iter(old_holders.iter().copied()) {
             return false;
         }
+        self.retain_former_holders(now);
         self.recovery.changes.unreviewed_links.extend(old_holders.iter().chain(&holders));
         self.recovery.locator.holders = holders.into_iter().map(|link| (self.get_peer_key(link), None)).collect();
         self.recovery.locator.changed_at =

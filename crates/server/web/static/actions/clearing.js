@@ -37,10 +37,9 @@ export function createClearingButton() {
   });
 }
 
-export function createRestoreButton() {
-  const title = "Confirm the restore";
+export function createRestoreButton(title = "Confirm the restore") {
   return createOwnerActionButton(title, async () => {
-    const note = "The queued documents of the backup are then sent. Withdraw those that no longer apply first.";
+    const note = "All earlier queued documents are then sent. Withdraw those that no longer apply first.";
     /** @type {import("../components/fields.js").Field[]} */
     const fields = [{ name: "enabled", label: "Take part in clearing", type: "checkbox", value: true }];
     openFormDialog({ title, note, fields, submitLabel: "Confirm" }, async (values) => {

@@ -36,6 +36,7 @@ function createRow(record, kind, message, buttons) {
 /** @param {AttentionItem} item */
 function createItemButton({ kind, trustline_id }) {
   if (kind === "restored") return createRestoreButton();
+  if (kind === "unconfirmed_documents") return createRestoreButton("Send the queued documents");
   if (kind === "wrong_clock") return createDateButton();
   if (kind === "outdated_source" || kind === "failed_connector") {
     return createWriteButton("Import", () => location.assign("#/import"));
