@@ -69,3 +69,13 @@ One machine holds about 4,000 processes, and cannot lose power for some of them.
 2. **Do P1 to P5 hold among 200,000 firms when ten of 1,000 machines lose power during the lifts?** That has never run. One core for each ordinary machine suffices.
 
 Ten machines rehearse both first, because a mistake in the timing has already cost one run of the second its power loss.
+
+### The rehearsal
+
+2,000 firms on nine two-core machines and one with a single core, which lost power 3 s after the switch. The build had the clearing of 9f61b21f.
+
+- That machine needed 38 and 45 s to restart its 202 nodes, with no idle time. The others had cancelled 73% by then.
+- The score then stood at 75% in one run, which I stopped after 150 s, and at 80% in the other. It rose again after 170 s, and reached 90% after 181 s and 99% after 227 s. P1 to P5 held.
+- The cause is the batches. The links return over 40 s, each group starts a batch, and the period doubles as it does in trade. The last links then wait until
+  the network counts as idle. The simulator's nodes return at one moment, so it reaches 99% within 5 s of their return.
+- I left that as it is. In trade, a returning firm's debt waits for the next admission anyway, and without the doubling one flapping link would make every node plan each second.
