@@ -23,6 +23,9 @@ pub enum EntryRules {
     /// A credit note does not shrink an announcement, and a statement does so only by its exact amount. An ended report
     /// lowers the bound of the debtor's payables, and counts together with the credit notes of its invoice.
     Version9,
+    /// No amount identifies money. Each decrease that the debtor's payables may lack lowers their bound, and a statement
+    /// shrinks an announcement only once those payables cover it.
+    Version10,
 }
 
 /// The earliest [`EntryRules`] that a log still accepts. The first two variants have the bytes of the `bool` that
@@ -33,6 +36,7 @@ pub(crate) enum MinRules {
     Version7,
     Version8,
     Version9,
+    Version10,
 }
 
 impl From<EntryRules> for MinRules {
@@ -42,6 +46,7 @@ impl From<EntryRules> for MinRules {
             EntryRules::Version7 => Self::Version7,
             EntryRules::Version8 => Self::Version8,
             EntryRules::Version9 => Self::Version9,
+            EntryRules::Version10 => Self::Version10,
         }
     }
 }
@@ -50,7 +55,7 @@ impl EntryRules {
     /// The rules of ledger versions 4 to 6 while no hold waits.
     pub const VERSION_4: Self = Self::Version4 { is_set_off_deferred: false };
     /// The rules between two nodes of this release.
-    pub const LATEST: Self = Self::Version9;
+    pub const LATEST: Self = Self::Version10;
 }
 
 /// An [`Origin`] with its [`EntryRules`]. The first two variants have the bytes that entries of version 3 have.
@@ -62,6 +67,7 @@ enum EncodedOrigin {
     Version7(Origin),
     Version8(Origin),
     Version9(Origin),
+    Version10(Origin),
 }
 
 impl Serialize for Entry {
@@ -77,6 +83,7 @@ impl Serialize for Entry {
             (EntryRules::Version7, origin) => EncodedOrigin::Version7(origin),
             (EntryRules::Version8, origin) => EncodedOrigin::Version8(origin),
             (EntryRules::Version9, origin) => EncodedOrigin::Version9(origin),
+            (EntryRules::Version10, origin) => EncodedOrigin::Version10(origin),
         };
         (self.booked_at, origin, &self.operation).serialize(serializer)
     }
@@ -96,6 +103,7 @@ impl<'de> Deserialize<'de> for Entry {
             EncodedOrigin::Version7(origin) => (EntryRules::Version7, origin),
             EncodedOrigin::Version8(origin) => (EntryRules::Version8, origin),
             EncodedOrigin::Version9(origin) => (EntryRules::Version9, origin),
+            EncodedOrigin::Version10(origin) => (EntryRules::Version10, origin),
         };
         Ok(Self { booked_at, origin, rules, operation })
     }

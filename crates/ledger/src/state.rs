@@ -185,7 +185,10 @@ impl TrustlineState {
         let quota = self.quota.charge_entry(entry, &self.parties[entry.get_author()])?;
         let old_balance = self.balance;
         let applied = self.apply_operation(entry, history)?;
-        self.min_rules = entry.rules.into();
+        let old_rules = std::mem::replace(&mut self.min_rules, entry.rules.into());
+        if old_rules < MinRules::Version10 && entry.rules >= EntryRules::Version10 {
+            self.get_allocator(entry, history).convert_old_decreases();
+        }
         let can_set_off = !self.has_version_7_rules()
             && self.get_set_off_terms().is_enabled
             && (entry.rules == EntryRules::Version3 || !self.needs_reserved_claims());
@@ -204,6 +207,7 @@ impl TrustlineState {
             booked_at: entry.booked_at,
             rules: entry.rules,
             is_credit_note: false,
+            credit_date: entry.booked_at.get_date(),
             read_count: 0,
             author: &mut self.parties[entry.get_author()],
             items: &mut self.items,
@@ -222,8 +226,10 @@ impl TrustlineState {
             "the entry needs the rules of version 7"
         } else if entry.rules < EntryRules::Version8 && (version >= 8 || self.min_rules >= MinRules::Version8) {
             "the entry needs the rules of version 8"
-        } else if entry.rules < EntryRules::Version9 && self.min_rules == MinRules::Version9 {
+        } else if entry.rules < EntryRules::Version9 && self.min_rules >= MinRules::Version9 {
             "the entry needs the rules of version 9"
+        } else if entry.rules < EntryRules::Version10 && self.min_rules >= MinRules::Version10 {
+            "the entry needs the rules of version 10"
         } else if is_version_7 && matches!(entry.operation, Operation::Mature | Operation::ReserveV1(_)) {
             "version 7 has no such entry"
         } else {

@@ -1,7 +1,7 @@
 //! Reads and changes the open items for one entry, and keeps their totals.
 
 use super::{Item, ItemEvent, ItemId, ItemLimits, OpenItems, Position, Queue, Row, RowReader};
-use crate::{Amount, EntryRules, History, Party, SetOffTerms, Side, Time};
+use crate::{Amount, Date, EntryRules, History, Party, SetOffTerms, Side, Time};
 
 /// The most invoices of one side that mature in one entry, which bounds its time and memory.
 const MAX_MATURING_COUNT: usize = 1024;
@@ -41,6 +41,8 @@ pub(crate) struct Allocator<'a> {
     pub rules: EntryRules,
     /// The entry is a credit note, which from version 9 on is never taken for the money of an announcement.
     pub is_credit_note: bool,
+    /// The date of the entry's payment or credit note, else its booking date.
+    pub credit_date: Date,
     /// The number of rows in the last read of the store.
     pub read_count: usize,
     /// The entry's author, against whose quota the scans count.

@@ -2,7 +2,7 @@
 
 use super::holds::MAX_COVERED_INVOICES;
 use super::{Allocator, HoldId, Item, ItemEvent, ItemId, Position, Queue, Row};
-use crate::{Amount, EntryRules, Exclusion, HoldReason, Side, Source};
+use crate::{Amount, Date, EntryRules, Exclusion, HoldReason, Side, Source};
 
 /// What a credit note or a payment refers to.
 pub(crate) struct CreditTarget {
@@ -12,6 +12,8 @@ pub(crate) struct CreditTarget {
     pub announcement: Option<HoldId>,
     /// The debtor's holds that it resolves: disputes for a credit note, announcements for a payment.
     pub reason: HoldReason,
+    /// Its value date or issue date.
+    pub date: Option<Date>,
 }
 
 impl Allocator<'_> {
@@ -26,6 +28,7 @@ impl Allocator<'_> {
     pub fn apply_credit(&mut self, creditor: Side, amount: Amount, target: &CreditTarget) {
         let mut credit = self.build_credit(creditor, amount);
         self.is_credit_note = target.reason == HoldReason::Dispute;
+        self.credit_date = target.date.map_or(self.credit_date, |date| date.min(self.credit_date));
         let is_reported = self.rules >= EntryRules::Version8 && self.items.find_account(creditor).is_some();
         let announcement = target.announcement.filter(|_| is_reported || self.rules >= EntryRules::Version9);
         let reported = announcement.map(|hold| (self.find_shares(hold), self.get_listing_day(hold)));
@@ -258,6 +261,10 @@ impl Allocator<'_> {
     pub(super) fn reduce_item(&mut self, source: Option<u64>, mut item: Item, amount: Amount, is_set_off: bool) {
         self.update_item(&mut item, |allocator, item| {
             item.lower_remainder(amount, is_set_off);
+            if !is_set_off && item.remainder > Amount::ZERO {
+                let unlisted_amount = allocator.add_unlisted_decrease(item, amount, allocator.credit_date);
+                item.change_limits(|limits| limits.lower_payable(unlisted_amount));
+            }
             let is_credit_note = allocator.is_credit_note && allocator.rules >= EntryRules::Version9;
             if !is_set_off && !is_credit_note && allocator.items.get_posted_day(item.creditor).is_some() {
                 item.count_decrease(amount);

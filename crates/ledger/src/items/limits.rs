@@ -87,6 +87,10 @@ pub struct ItemLimits {
 }
 
 impl ItemLimits {
+    pub(super) fn lower_payable(&mut self, amount: Amount) {
+        self.payable = self.payable.map(|payable| (payable - amount).max(Amount::ZERO));
+    }
+
     pub(crate) fn add_cap(&mut self, amount: Amount, day: Date) {
         self.cap = Some(self.cap.map_or((amount, day), |cap| (cap.0.min(amount), cap.1.max(day))));
     }

@@ -31,6 +31,7 @@ pub(crate) use credits::CreditTarget;
 pub(crate) use holds::HoldPlan;
 pub use limits::{Cause, ItemLimits};
 pub use pending::PendingRecord;
+pub use reports::UnlistedAmounts;
 pub(crate) use row::SavedInvoice;
 pub use row::{HoldId, HoldRow, Item, ItemId, Position, Queue, Row, RowReader, Share};
 pub use set_offs::SetOffPart;

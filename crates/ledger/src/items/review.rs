@@ -110,13 +110,19 @@ impl Allocator<'_> {
         let is_announcement = |hold: HoldId| hold.reason == HoldReason::Payment;
         let is_covered = |hold: HoldId| is_announcement(hold) && hold.sequence <= covered_sequence;
         let (covered_amount, decrease) = (invoice.sum_shares(is_covered), invoice.get_limits().unmatched_decrease);
-        // A statement does not say what has lowered a row, so any other amount may be a credit note.
-        let needs_equal_amount =
-            self.rules >= EntryRules::Version9 && self.items.get_source(invoice.creditor) == Source::Books;
         let mut shares = invoice.shares.clone();
         shares.retain(|share| is_announcement(share.hold));
-        let is_matched = !needs_equal_amount
-            || (1..=shares.len()).any(|count| decrease == shares[..count].iter().map(|share| share.amount).sum());
+        // A statement does not say what has lowered a row, so any decrease may be a credit note.
+        let is_matched = if self.rules < EntryRules::Version9
+            || self.items.get_source(invoice.creditor) != Source::Books
+        {
+            true
+        } else if self.rules == EntryRules::Version9 {
+            (1..=shares.len()).any(|count| decrease == shares[..count].iter().map(|share| share.amount).sum())
+        } else {
+            let listed_day = self.items.get_listed_day(invoice.creditor);
+            shares.iter().all(|share| !is_covered(share.hold) || Some(self.get_listing_day(share.hold)) <= listed_day)
+        };
         let matched_amount = if is_matched { decrease } else { Amount::ZERO };
         let amount = matched_amount.max(covered_amount - invoice.remainder).min(covered_amount);
         let mut unassigned_amount = amount;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Cause, ItemLimits, PendingRecord, SetOffPart, StatedRow};
+use super::{Cause, ItemLimits, PendingRecord, SetOffPart, StatedRow, UnlistedAmounts};
 use crate::{
     Amount, Date, Digest, Document, DocumentBody, DocumentKind, Exclusion, HoldReason, InvoiceFields, ItemList,
     SetOffTerms, Side, Time,
@@ -51,8 +51,11 @@ pub enum Queue {
     Verdicts(Side),
     /// The announcements that count against the rest of their invoices too, by the day that ends that.
     Announced(Side),
-    /// The debtor's ended reports of open invoices, by the first day whose list of payables has them, and by invoice.
+    /// In version 9: the debtor's ended reports of open invoices, by the first day whose list of payables has them, and
+    /// by invoice.
     Reported(Side),
+    /// The invoices with ended reports or decreases that the last list of payables may lack, in the order of the log.
+    Unlisted(Side),
 }
 
 impl Queue {
@@ -86,6 +89,7 @@ impl Queue {
             Self::Verdicts(creditor) => (15, creditor),
             Self::Announced(creditor) => (16, creditor),
             Self::Reported(creditor) => (17, creditor),
+            Self::Unlisted(creditor) => (18, creditor),
         };
         kind * 2 + creditor as u8
     }
@@ -151,6 +155,8 @@ pub enum Row {
     Announced(Vec<(Position, Amount)>),
     /// What the ended reports of one day have paid of an invoice.
     Reported(Amount),
+    /// What the last list of payables may lack of an invoice.
+    Unlisted(UnlistedAmounts),
 }
 
 impl Row {

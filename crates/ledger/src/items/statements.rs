@@ -43,20 +43,28 @@ impl Allocator<'_> {
         self.advance_posted_day(creditor, day);
         let mut statement = self.read_net_statement(creditor, &header);
         let mut invoices = self.read_invoices(creditor);
-        let account = self.items.get_account_mut(creditor);
+        let (account, mut partly_paid) = (self.items.get_account_mut(creditor), BTreeMap::new());
         for invoice in &invoices {
-            let decrease = statement.get_open_amount(invoice, &header).map(|open| invoice.remainder - open);
-            account.count_early_decrease(invoice, decrease.unwrap_or_default().max(Amount::ZERO), day);
+            let open = statement.get_open_amount(invoice, &header).filter(|open| *open < invoice.remainder);
+            let Some(open) = open else { continue };
+            account.count_early_decrease(invoice, invoice.remainder - open, day);
+            partly_paid.extend((open > Amount::ZERO).then_some((invoice.id.sequence, (invoice, open))));
         }
         account.update_early_share();
+        // In this order each row is appended to its queue.
+        let unlisted_amounts = BTreeMap::from_iter(partly_paid.into_iter().map(|(sequence, (invoice, open))| {
+            (sequence, self.add_unlisted_decrease(invoice, invoice.remainder - open, day))
+        }));
         let closed = self.list_reopened_invoices(creditor, &statement, &invoices);
         invoices.extend(closed);
         self.rewrite_invoices(creditor, invoices, |invoice| {
             let Some(open) = statement.get_open_amount(invoice, &header) else { return };
             let old_amount = std::mem::replace(&mut invoice.remainder, open);
             invoice.count_decrease((old_amount - open).max(Amount::ZERO));
+            let unlisted_amount = unlisted_amounts.get(&invoice.id.sequence).copied().unwrap_or_default();
             invoice.change_limits(|limits| {
                 limits.is_stated = true;
+                limits.lower_payable(unlisted_amount);
                 // The books have the payments that the bank statements may have skipped.
                 limits.exclusion.take_if(|exclusion| *exclusion == Exclusion::Late);
                 if open > old_amount {
@@ -94,7 +102,7 @@ impl Allocator<'_> {
         let account = self.items.get_account_mut(creditor);
         (account.statements[creditor.get_opposite()], account.payables_credit) = (Some(header), statement.credit);
         self.review_own_debits(creditor);
-        let unlisted_amounts = self.sum_unlisted_reports(creditor);
+        let unlisted_amounts = self.review_unlisted_amounts(creditor, header.posted_through);
         self.update_invoices(creditor, |invoice| {
             let unlisted_amount = unlisted_amounts.get(&invoice.id.sequence).copied().unwrap_or_default();
             let payable =

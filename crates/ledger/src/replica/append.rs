@@ -25,7 +25,8 @@ pub(super) fn select_rules(ledger_version: u16) -> EntryRules {
         ..7 => DEFERRING_RULES,
         7 => EntryRules::Version7,
         8 => EntryRules::Version8,
-        9.. => EntryRules::Version9,
+        9 => EntryRules::Version9,
+        10.. => EntryRules::Version10,
     }
 }
 

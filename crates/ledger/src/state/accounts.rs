@@ -113,9 +113,8 @@ impl DocumentRules<'_> {
         let Some(item) = allocator.find_item(creditor, invoice.id) else { return Ok(()) };
         let set_offs =
             allocator.sum_later_set_offs(&invoice, &item, statement.map_or(0, |header| header.set_offs_through));
-        let reports = (list == ItemList::Payables).then(|| allocator.sum_unlisted_reports(creditor));
-        let unlisted_amount = reports.and_then(|mut sums| sums.remove(&invoice.id.sequence)).unwrap_or_default();
-        let amount = (open - set_offs - unlisted_amount).max(Amount::ZERO);
+        let unlisted_amount = (list == ItemList::Payables).then(|| allocator.get_unlisted_amount(&item));
+        let amount = (open - set_offs - unlisted_amount.unwrap_or_default()).max(Amount::ZERO);
         allocator.change_invoice_limits(creditor, Some(invoice.id), |limits| match list {
             ItemList::Receivables => limits.add_cap(amount, day),
             ItemList::Payables => limits.payable = Some(limits.payable.map_or(amount, |payable| payable.min(amount))),

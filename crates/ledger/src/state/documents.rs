@@ -188,9 +188,9 @@ impl DocumentRules<'_> {
         }
         self.state.raise_debt(issuer, amount)?;
         let invoices: Vec<_> = invoice.iter().map(|invoice| invoice.id).collect();
-        let mut allocator = self.get_allocator();
+        let (date, mut allocator) = (self.document.get_date(), self.get_allocator());
         invoices.iter().for_each(|&id| allocator.add_credited_amount(issuer, id, amount));
-        let target = CreditTarget { invoices, announcement: None, reason: HoldReason::Dispute };
+        let target = CreditTarget { invoices, announcement: None, reason: HoldReason::Dispute, date };
         allocator.apply_credit(issuer, amount, &target);
         Ok(())
     }
@@ -214,7 +214,8 @@ impl DocumentRules<'_> {
             }
             None => self.match_announcement(amount, &invoices),
         };
-        let target = CreditTarget { invoices, announcement, reason: HoldReason::Payment };
+        let target =
+            CreditTarget { invoices, announcement, reason: HoldReason::Payment, date: self.document.get_date() };
         self.get_allocator().apply_credit(issuer, amount, &target);
         Ok(())
     }
@@ -225,11 +226,9 @@ impl DocumentRules<'_> {
             numbers.iter().filter_map(|number| Some(find_invoice(self.history, issuer, number).ok()?.0.id)).collect();
         let announcement = self.find_open_announcement().ok().flatten().map(|(hold, _)| hold);
         self.state.add_debt_within_limit(issuer, Total(amount.0.into()));
-        self.get_allocator().apply_credit(
-            issuer,
-            amount,
-            &CreditTarget { invoices, announcement, reason: HoldReason::Payment },
-        );
+        let target =
+            CreditTarget { invoices, announcement, reason: HoldReason::Payment, date: self.document.get_date() };
+        self.get_allocator().apply_credit(issuer, amount, &target);
         Ok(())
     }
 

@@ -151,12 +151,6 @@ impl TrustlineState {
         rows.into_iter().filter_map(|(_, row)| row.into_pending_record()).collect()
     }
 
-    /// Returns what the debtor's ended reports have taken off the bound of its payables, by the sequence number of the
-    /// invoice of `creditor`.
-    pub fn sum_unlisted_reports(&self, creditor: Side, read_stored: RowReader<'_>) -> BTreeMap<u64, Amount> {
-        self.items.sum_unlisted_reports(creditor, read_stored)
-    }
-
     /// Returns the open invoices of `creditor` and the unapplied credits that it has received, in the order of the log.
     pub fn list_items(&self, creditor: Side, read_stored: RowReader<'_>) -> Vec<Item> {
         let queues = Queue::list_invoice_queues(creditor).into_iter().chain([Queue::Credits(creditor)]);

@@ -1,18 +1,17 @@
 //! What the log shows of this firm's payments to a supplier.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use sinbrook_formats::run_references::find_run_reference;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{
-    BankDetails, CreditOrigin, Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, HoldReason, Item,
+    BankDetails, CreditOrigin, Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, HoldReason,
     PendingRecord, Position, Side, TrustlineState,
 };
 use sinbrook_reports::payment_file::PaidInvoice;
 use utoipa::ToSchema;
 
-use super::statement::MAX_TRANSFER_DAYS;
 use super::{Account, AccountLog, OmissionCause};
 
 /// Starts the number of each document with bank details.
@@ -37,15 +36,6 @@ pub(super) struct ReportedPayment {
     pub invoices: Vec<String>,
     /// The part of `amount` that exceeds those invoices.
     pub unnamed_amount: Amount,
-}
-
-/// The ledger lowers the bound of the payables only by the part of a report that it assigns to an invoice. This counts
-/// a payment in full against each invoice that it names, and against all if it names none (bug 7652).
-pub(super) struct LaterDecreases {
-    /// This firm's payments that its list of payables may lack.
-    unlisted_payments: BTreeMap<Option<String>, Amount>,
-    /// By sequence number: the part of those that the ledger has subtracted.
-    subtracted_amounts: BTreeMap<u64, Amount>,
 }
 
 /// Returns the reference of the run's payment that `record` reports.
@@ -210,67 +200,10 @@ impl Account<'_> {
     }
 
     /// Returns the documents of `issuer` and `kind` that follow the entry `sequence`.
-    pub(super) fn list_later_records(
-        &mut self,
-        issuer: Side,
-        kind: DocumentKind,
-        sequence: u64,
-    ) -> Vec<DocumentRecord> {
+    fn list_later_records(&mut self, issuer: Side, kind: DocumentKind, sequence: u64) -> Vec<DocumentRecord> {
         let numbers = self.log.list_numbers(issuer, kind, "", usize::MAX).into_iter();
         let keys =
             numbers.filter(|(_, other)| *other > sequence).map(|(number, _)| DocumentKey { issuer, kind, number });
         keys.filter_map(|key| self.log.find_document(&key)).collect()
-    }
-
-    /// Returns what the ledger's bounds on the peer's invoices lack, from the entries after `sequence`.
-    pub(super) fn read_later_decreases(
-        &mut self,
-        state: &TrustlineState,
-        announcements: &[DocumentRecord],
-        sequence: u64,
-    ) -> LaterDecreases {
-        let (debtor, creditor) = (self.view.side, self.view.side.get_opposite());
-        let listed_day = state.get_account(creditor).statements[debtor].map(|header| header.posted_through);
-        let debits = self.list_later_records(debtor, DocumentKind::PendingCredit, sequence);
-        let is_unlisted = |record: &&DocumentRecord| match &record.document.body {
-            // The day of a debit has the duration of a transfer added. A list may be made before its day ends.
-            DocumentBody::PendingCredit(credit) => {
-                credit.origin == CreditOrigin::OwnDebit && Some(credit.day.add_days(-MAX_TRANSFER_DAYS)) >= listed_day
-            }
-            _ => Some(record.booked_at.get_date().add_days(MAX_TRANSFER_DAYS)) > listed_day,
-        };
-        let subtracted_amounts =
-            state.sum_unlisted_reports(creditor, &|queue, from, limit| self.log.read_rows(queue, from, limit));
-        LaterDecreases {
-            unlisted_payments: sum_by_invoice(announcements.iter().chain(&debits).filter(is_unlisted)),
-            subtracted_amounts,
-        }
-    }
-}
-
-/// Counts each of `records` in full against each invoice that it names, or else against `None`.
-fn sum_by_invoice<'a>(records: impl IntoIterator<Item = &'a DocumentRecord>) -> BTreeMap<Option<String>, Amount> {
-    let mut sums = BTreeMap::new();
-    for DocumentRecord { document, .. } in records {
-        let numbers = document.get_named_invoices();
-        for number in numbers.iter().cloned().map(Some).chain(numbers.is_empty().then_some(None)) {
-            *sums.entry(number).or_default() += document.get_amount().unwrap_or_default();
-        }
-    }
-    sums
-}
-
-impl LaterDecreases {
-    /// Lowers the bounds of `item`, which is the invoice with `number`.
-    pub fn lower_bounds(&self, number: &str, item: &mut Item) {
-        let get_sum = |sums: &BTreeMap<_, Amount>, key: &Option<String>| sums.get(key).copied().unwrap_or_default();
-        let key = Some(number.to_owned());
-        let unlisted_amount = get_sum(&self.unlisted_payments, &key) + get_sum(&self.unlisted_payments, &None)
-            - item.sum_shares(|hold| hold.reason == HoldReason::Payment);
-        let subtracted_amount = self.subtracted_amounts.get(&item.id.sequence).copied().unwrap_or_default();
-        let booked_amount = (unlisted_amount.min(item.ceiling - item.remainder) - subtracted_amount).max(Amount::ZERO);
-        if let Some(limits) = &mut item.limits {
-            limits.payable = limits.payable.map(|payable| payable - booked_amount);
-        }
     }
 }

@@ -151,7 +151,10 @@ impl Account<'_> {
             document.get_restricted_debtor(debtor) == Some(debtor)
                 && !selection.references.iter().chain(selection.released).any(|number| *number == document.number)
         });
-        restrictions.cloned().chain(releases).for_each(|document| self.apply_trial(&mut state, document));
+        // Any entry gives the copy of an older log the bounds of the latest rules.
+        let note = Document { number: format!("plan {}", state.head.hash), body: DocumentBody::Amend(Vec::new()) };
+        let documents = [note].into_iter().chain(restrictions.cloned()).chain(releases);
+        documents.for_each(|document| self.apply_trial(&mut state, document));
         let due_items = self.list_due_items(&state, selection.due_by);
         let Some(first_sequence) = due_items.keys().next().copied() else { return BillPlan::default() };
         // Each entry finalizes one direction.
@@ -167,16 +170,13 @@ impl Account<'_> {
         let run_holds = Vec::from_iter(selection.references.iter().filter_map(find_sequence));
         let mut earlier_announcements = self.list_later_announcements(first_sequence);
         earlier_announcements.retain(|record| !selection.released.contains(&record.document.number));
-        let decreases = self.read_later_decreases(&state, &earlier_announcements, first_sequence);
         let mut drafts = Vec::new();
         for (number, sequence) in self.log.list_numbers(creditor, DocumentKind::Invoice, "", usize::MAX) {
             if let Some(item) = due_items.get(&sequence)
                 && let Some(record) =
                     self.log.find_document(&DocumentKey { issuer: creditor, kind: DocumentKind::Invoice, number })
             {
-                let mut final_item = final_items.remove(&sequence);
-                final_item.iter_mut().for_each(|item| decreases.lower_bounds(&record.document.number, item));
-                drafts.push(build_draft(record, item, final_item, &run_holds));
+                drafts.push(build_draft(record, item, final_items.remove(&sequence), &run_holds));
             }
         }
         drafts.sort_by_key(|draft| (draft.bill.due_date, draft.sequence));

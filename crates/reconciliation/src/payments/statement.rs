@@ -28,7 +28,7 @@ use super::{Account, AccountView, FirmView, LogReader, PaymentError, build_poste
 use sinbrook_formats::numbers::hash_text;
 
 /// The days that a transfer may take from the debtor's account to the creditor's.
-pub(super) const MAX_TRANSFER_DAYS: i32 = 5;
+const MAX_TRANSFER_DAYS: i32 = 5;
 /// The most rows of one customer, day and amount with which a row is compared. Beyond them it may be a question.
 const MAX_COMPARED_ROWS: usize = 256;
 const REDATED_CAUSE: &str = "another file has a row of this amount on a nearby day, which may be this one";

@@ -263,8 +263,10 @@ fn run_steps(steps: &[Step], old_count: usize) {
             EntryRules::Version7
         } else if index < 3 * old_count {
             EntryRules::Version8
-        } else {
+        } else if index < 4 * old_count {
             EntryRules::Version9
+        } else {
+            EntryRules::Version10
         };
         let entry = Entry { booked_at: now, origin: build_origin(author, &state), rules, operation };
         assert_eq!(decode(&encode(&entry)).as_ref(), Ok(&entry));

@@ -120,7 +120,7 @@ fn omitting_an_invoice_ends_neither_a_dispute_nor_an_exclusion() {
 fn announcement_lasts_until_the_source_has_its_money() {
     // The rows of the statements through the days 100 and 105, and the clearable amounts after them.
     let cases: [(&[_], _); 3] =
-        [(&[("A", 100), ("B", 500)], [300, 600]), (&[("B", 500)], [200, 500]), (&[("A", 400), ("B", 500)], [600, 600])];
+        [(&[("A", 100), ("B", 500)], [300, 500]), (&[("B", 500)], [200, 500]), (&[("A", 400), ("B", 500)], [600, 600])];
     for (rows, expected) in cases {
         let mut log = create_books_log();
         log.issue_valid(BUYER, build_hold(300, HoldReason::Payment, &["A"]));
@@ -140,6 +140,9 @@ fn announcement_may_pay_any_of_its_invoices_or_another_one() {
     assert_eq!(log.list_causes(), [(Cause::Held, 450), (Cause::PendingCredit, 400)]);
     log.set_day(105);
     log.issue_statement(build_header(105), &[("B", 450)]).unwrap();
+    assert_eq!(log.get_debt(), [450, 400]);
+    log.set_day(106);
+    log.issue_statement(StatementHeader { list: ItemList::Payables, ..build_header(106) }, &[("B", 450)]).unwrap();
     assert_eq!(log.get_debt(), [450; 2]);
     log.import_invoice("C", 70, 106, false).unwrap();
     log.issue_valid(BUYER, build_hold(70, HoldReason::Payment, &["C"]));

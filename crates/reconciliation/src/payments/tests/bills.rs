@@ -67,6 +67,8 @@ fn run_bill_step(mill: &mut Mill, step: &str, queued: &mut Vec<Document>) {
             let body = DocumentBody::ImportedInvoice { amount, issue_date, due_date, is_listed, open, exclusion };
             return mill.issue_document(0, SUPPLIER, Document { number: words[2].into(), body }).unwrap();
         }
+        "day" => return mill.firm.today = parse_day(words[1]),
+        "upgrade" => return mill.rules = EntryRules::LATEST,
         "attest" => (SUPPLIER, DocumentBody::PostedThrough { day, first_day: None }),
         "books" => (SUPPLIER, DocumentBody::Source { source: Source::Books, posted_through: None }),
         "state-credit" => (SUPPLIER, build_statement(ItemList::Receivables, day, amount, Amount(20_000))),
@@ -75,7 +77,7 @@ fn run_bill_step(mill: &mut Mill, step: &str, queued: &mut Vec<Document>) {
             (SUPPLIER, build_statement(ItemList::Receivables, to_protocol_date(mill.firm.today), Amount::ZERO, amount))
         }
         "payables" => {
-            let day = to_protocol_date(mill.firm.today);
+            let day = to_protocol_date(words.get(2).map_or(mill.firm.today, |word| parse_day(word)));
             (OWN_SIDE, build_statement(ItemList::Payables, day, Amount::ZERO, amount))
         }
         _ => return mill.run_step(step).unwrap(),
@@ -86,7 +88,12 @@ fn run_bill_step(mill: &mut Mill, step: &str, queued: &mut Vec<Document>) {
 }
 
 fn run_bill_script(script: &str) -> (Mill, Vec<Document>) {
-    let (mut mill, mut queued) = (Mill::new(), Vec::new());
+    let (rules, script) = match script.split_once(": ") {
+        Some(("version 6", steps)) => (EntryRules::VERSION_4, steps),
+        Some(("version 9", steps)) => (EntryRules::Version9, steps),
+        _ => (EntryRules::LATEST, script),
+    };
+    let (mut mill, mut queued) = (Mill::with_rules(rules), Vec::new());
     for step in ["bill A 100", "bill B 200", "bill C 300"].into_iter().chain(script.split_terminator("; ")) {
         run_bill_step(&mut mill, step, &mut queued);
     }
@@ -158,16 +165,21 @@ fn pays_only_what_nothing_else_pays() {
         ("confirm 60 B; announce 60 B; acknowledge confirm 60 B", "A 100, B 80 ShortConfirmation 60, C 300"),
         ("announce 60 B; confirm 60 B; acknowledge confirm 60 B", "A 100, B 140, C 300"),
         ("announce 60 B; confirm 60 REF", "A 100, B 140, C 300"),
-        ("payables 150; confirm 50 B", "A 100, B 150, C 300"),
+        ("payables 150; confirm 50 B", "A 100, B 100 NotPayable 50, C 300"),
+        ("payables 150; confirm 50 B; post 21; payables 150 21", "A 100, B 150, C 300"),
+        ("bank; payables 150; book 50 B", "A 100, B 150, C 300"),
+        ("payables 200; debit 100 B; confirm 100 B; post 21", "A 100, B 100, C 300"),
+        ("books; payables 200; debit 100 B; state-21 100", "A 100, B 100, C 300"),
         ("payables 150; announce 150 B; confirm 150 REF", "A 100, B 0 NotPayable 50, C 300"),
-        ("payables 150; announce 150 B; release; confirm 50 B", "A 100, B 150, C 300"),
+        ("payables 150; announce 150 B; release; confirm 50 B", "A 100, B 100 NotPayable 50, C 300"),
         ("payables 150; debit 100 B; confirm 100 B; post 21", "A 100, B 50 NotPayable 50, C 300"),
         ("payables 200; announce 450 C B; confirm 450 REF", "A 100, B 50"),
         ("announce 150 B; confirm 150 REF; post 21; payables 50", "A 100, B 50, C 300"),
         ("attest; announce 60 A; credit 40 A; post 21", "A 0 Announced 60, B 200, C 300"),
         ("attest; announce 40 A; credit 60 A; post 21", "A 0 Announced 40, B 200, C 300"),
         ("books; announce 100 B; pending-credit 100 B; state-21 100", "A 100, B 0 Announced 100, C 300"),
-        ("books; announce 100 B; pending-credit 30 B; state-21 70", "A 100, B 70, C 300"),
+        ("books; announce 100 B; pending-credit 30 B; state-21 70", "A 100, B 0 Announced 70, C 300"),
+        ("books; announce 100 B; pending-credit 30 B; state-21 70; day 22; payables 70", "A 100, B 70, C 300"),
         ("attest; credit 20 A; announce 50 A; confirm 50 REF", "A 30, B 200, C 300"),
     ] {
         let (mill, queued) = run_bill_script(script);
@@ -195,9 +207,16 @@ fn part_that_the_payables_show_as_paid_is_not_set_off_after_a_later_payment() {
 }
 
 #[test]
-#[should_panic(expected = "bug 7652")]
-fn payables_bound_an_invoice_after_a_debit_that_names_none() {
+fn payables_bound_an_invoice_after_any_decrease_that_they_may_lack() {
     check_b_is_not_clearable(7652, "payables 150; debit 150; confirm 150 B; post 21");
+    check_b_is_not_clearable(7652, "payables 150; confirm 150 B");
+    check_b_is_not_clearable(7652, "payables 150; credit 150 B");
+    check_b_is_not_clearable(7652, "confirm 150 B; post 21; payables 150 14");
+    check_b_is_not_clearable(7652, "version 9: payables 150; debit 150; confirm 150 B; upgrade; post 21");
+    check_b_is_not_clearable(7652, "version 6: confirm 150 B; upgrade; payables 150 14");
+    assert_eq!(get_paid_amount("books; payables 150; state-21 50"), Amount::ZERO);
+    assert_eq!(get_paid_amount("version 9: payables 150; debit 150; confirm 150 B; post 21"), Amount::ZERO);
+    assert_eq!(get_paid_amount("version 6: queued payables 150; announce 150 B; confirm 150 REF"), Amount::ZERO);
 }
 
 #[test]
@@ -207,23 +226,30 @@ fn announced_part_is_not_set_off_after_a_credit_note_for_the_rest() {
     check_b_is_not_clearable(7654, "debit 120 B; post 21; credit 80 B");
 }
 
-/// Returns what a run pays of B, once a statement through the 21st shows `open_amount` after `announced_amount`.
-fn get_paid_amount_with_books(announced_amount: u32, open_amount: u32) -> Amount {
-    let (mill, _) = run_bill_script(&format!("books; announce {announced_amount} B; state-21 {open_amount}"));
-    plan_bills(&mill, &[], &[]).bills.iter().find(|bill| bill.number == "B").unwrap().amount
+/// Returns what a run pays of B after `script`.
+fn get_paid_amount(script: &str) -> Amount {
+    let (mill, queued) = run_bill_script(script);
+    plan_bills(&mill, &queued, &[]).bills.iter().find(|bill| bill.number == "B").unwrap().amount
 }
 
 #[test]
-fn statement_ends_an_announcement_only_with_a_decrease_of_its_amount() {
-    assert_eq!(get_paid_amount_with_books(120, 120), Amount::ZERO);
-    assert_eq!(get_paid_amount_with_books(80, 80), Amount::ZERO);
-    assert_eq!(get_paid_amount_with_books(120, 80), Amount(8_000));
+fn statement_ends_an_announcement_only_together_with_the_payables() {
+    for (announced_amount, open_amount) in [(120, 120), (80, 80), (120, 80), (100, 100)] {
+        let script = format!("books; announce {announced_amount} B; state-21 {open_amount}");
+        assert_eq!(get_paid_amount(&script), Amount::ZERO, "bug 7654: {script}");
+    }
+    assert_eq!(get_paid_amount("books; announce 120 B; state-21 80; payables 80 19"), Amount::ZERO);
+    assert_eq!(get_paid_amount("books; announce 120 B; state-21 80; day 22; payables 80"), Amount(8_000));
+    assert_eq!(get_paid_amount("books; announce 120 B; state-21 80; release"), Amount(8_000));
+    assert_eq!(get_paid_amount("books; announce 100 B; state-21 100; day 22; payables 0.01"), Amount(1));
 }
 
 #[test]
-#[should_panic(expected = "bug 7654")]
-fn credit_note_of_the_announced_amount_in_a_statement_is_not_paid_again() {
-    assert_eq!(get_paid_amount_with_books(100, 100), Amount::ZERO, "bug 7654");
+fn entries_of_version_9_keep_their_meaning() {
+    let (mill, _) = run_bill_script("version 9: payables 150; confirm 50 B");
+    assert_eq!(mill.list_views()[0].state.get_clearable_amount(OWN_SIDE, mill.get_time()), Amount(55_000));
+    assert_eq!(get_paid_amount("version 9: books; announce 120 B; state-21 80"), Amount(8_000));
+    assert_eq!(get_paid_amount("version 9: books; announce 120 B; state-21 120"), Amount::ZERO);
 }
 
 #[test]

@@ -58,6 +58,8 @@ struct Mill {
     document_limit: Option<usize>,
     /// The version for which the planners write. The log takes every document, as after the peer's upgrade.
     ledger_version: u16,
+    /// The rules of new entries.
+    rules: EntryRules,
     unassigned_credits: BTreeMap<String, UnassignedCredit>,
 }
 
@@ -74,11 +76,15 @@ impl LogReader for Mill {
 
 impl Mill {
     fn new() -> Self {
+        Self::with_rules(EntryRules::LATEST)
+    }
+
+    fn with_rules(rules: EntryRules) -> Self {
         let (source, bank_from, bank_posted_through, unassigned_credits) = Default::default();
         let firm = FirmView { source, bank_from, bank_posted_through, currency: "EUR".into(), today: parse_day("15") };
         let logs = [1, 2].map(|id| Log { replay: Replay::new(TrustlineId([id; 16])), numbers: BTreeMap::new() });
-        let mill =
-            Self { firm, logs: RefCell::new(logs.into()), document_limit: None, ledger_version: 7, unassigned_credits };
+        let logs = RefCell::new(logs.into());
+        let mill = Self { firm, logs, document_limit: None, ledger_version: 7, rules, unassigned_credits };
         for (index, side) in [0, 1].into_iter().flat_map(|index| Side::ALL.map(|side| (index, side))) {
             let profile = Profile { name: "Firm".into(), currency: "EUR".into(), ..Profile::default() };
             let body = DocumentBody::build_opening(profile, build_terms(None));
@@ -98,7 +104,7 @@ impl Mill {
             Side::Sequencer => Origin::Sequencer,
             Side::Follower => Origin::Follower { nonce: sequence, authenticator: Authenticator([0; 16]) },
         };
-        let entry = Entry { booked_at: self.get_time(), origin, rules: EntryRules::LATEST, operation };
+        let entry = Entry { booked_at: self.get_time(), origin, rules: self.rules, operation };
         log.replay.apply(&entry)?;
         log.numbers.extend(entry.get_index_items(sequence, false).map(|(key, _)| (key, sequence)));
         Ok(())
