@@ -71,3 +71,26 @@ The order of goals then decides: P3 rules out the abort and the repair, and dela
   firms for a week, and with them announcements and cut-offs.
 - A second wave of confirmations behind the reservation would let a node abort safely while it has not confirmed. That covers a neighbour that failed before the
   reservation reached it, also on one-way trustlines. It costs a message a hop on the fault-free path, and the measurements leave it nothing to gain.
+
+## Paying unlocked debt
+
+D owes C 100 and gives C no credit. A lift has reserved the 100 and is unlocked, and D wants to pay. D and C see the same in two runs: a third firm has crashed, or the
+initiator lies and the other arc has committed. In the second, D's receivable is cancelled when the failed firm returns. If D has paid by then, it has given 200 for a debt
+of 100. Whatever D and C agree, they can only choose who bears those 100, or that D waits. These options were compared by reasoning.
+
+| The two ends agree that | An honest crash | A lying initiator |
+|---|---|---|
+| D pays, and the edge aborts | No delay | D loses 100, although it was always online (P3) |
+| D pays, and the edge may commit late | No delay. Once the payment is booked, the balance with its reservation is over the limit (P2) | D has a claim of 100 on a firm to which it gave no credit ([5203](bugs/5203.md)) |
+| The announcement raises D's limit | No delay | The same claim. The node has then set a limit that the owner has not, so P2 holds only in name |
+| The announcement passes, and the payment's entry waits | No delay of the transfer | The same claim, without a signature |
+| **D's payment needs room for the late commit** (chosen) | Without room, that part waits for up to a week ([7752](bugs/7752.md)) | Nothing |
+
+An abort needs proof that no node has committed, and only the failed firm or the initiator can know that. A proof of the initiator's lie does not help: undoing the
+commits of the other arc needs room there, for a week after every lift.
+
+The order of goals puts the promises before delayed documents, and the chosen design is the only one that keeps P2 and P3. Its cost is time, and both firms see why. The
+two ends can still agree on room: any other debt counts, and so does a limit that D's owner grants.
+
+The payment run had not used that room. It deducted all reservations, so every crash delayed a part of the run on each edge of the arc. It now asks the ledger for the room.
+The second wave above would shrink the remaining cases to failures within the lift's own round trips.

@@ -1,5 +1,6 @@
 //! Changes of the balance, which stays within the limits for every outcome of the open reservations.
 
+use super::lifts::ReservedSums;
 use super::{Rejection, TrustlineState};
 use crate::items::Total;
 use crate::{Amount, Document, DocumentBody, DocumentKind, HoldReason, Side};
@@ -44,13 +45,16 @@ impl TrustlineState {
             _ if matches!(document.get_kind(), DocumentKind::Payment | DocumentKind::CreditNote) => (issuer, false),
             _ => return false,
         };
-        let unlocked = self.reservations.iter().filter(|open| open.is_unlocked && open.get_upstream() == debtor);
-        let unlocked_amount = Amount::sum_capped(unlocked.map(|open| open.reserve.amount));
-        let (limit, debt) = (self.get_limit(debtor), self.get_debt(debtor) + document.get_amount().unwrap_or_default());
+        let amount = document.get_amount().unwrap_or_default();
         let held_amount = if counts_holds { self.get_held_amount(debtor.get_opposite()) } else { Amount::ZERO };
-        unlocked_amount > Amount::ZERO
-            && debt <= limit
-            && debt + held_amount + self.sum_reservations(debtor).locked + unlocked_amount > limit
+        self.find_unlocked_room(debtor).is_some_and(|room| amount + held_amount > room)
+            && self.get_debt(debtor) + amount <= self.get_limit(debtor)
+    }
+
+    /// Returns what the limit of `upstream` leaves once all of its reservations commit, if one of them is unlocked.
+    pub fn find_unlocked_room(&self, upstream: Side) -> Option<Amount> {
+        let ReservedSums { locked, unlocked, .. } = self.sum_reservations(upstream);
+        (unlocked > Amount::ZERO).then(|| self.get_limit(upstream) - self.get_debt(upstream) - locked - unlocked)
     }
 
     pub(super) fn add_debt(&mut self, debtor: Side, amount: Amount) {

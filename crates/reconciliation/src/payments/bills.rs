@@ -47,6 +47,8 @@ pub enum OmissionCause {
     Credit,
     #[error("an unfinished set-off may pay it")]
     OpenLift,
+    #[error("a stalled set-off may still pay it; wait for its end, or grant the supplier a limit for the overpayment")]
+    StalledLift,
     #[error("it exceeds what you have selected")]
     NotSelected,
     #[error("the supplier has given no bank details")]
@@ -184,6 +186,7 @@ impl Account<'_> {
         let mut reports = self.list_short_confirmations(&earlier_announcements, &numbers);
         reports.extend(self.list_pending_payments(&state));
         omit_reported_amounts(&mut drafts, &state, debtor, &reports);
+        omit_stalled_amount(&mut drafts, &state, debtor);
         let announced_amount: Amount = drafts.iter().map(|draft| draft.announced_amount).sum();
         let mut rest = (selection.max_amount - announced_amount).max(Amount::ZERO);
         for DraftBill { bill, .. } in &mut drafts {
@@ -281,12 +284,14 @@ fn omit_reported_amounts(drafts: &mut [DraftBill], state: &TrustlineState, debto
     let sum_reports = |cause| {
         (cause, reports.iter().filter(|report| report.cause == cause).map(|report| report.unnamed_amount).sum())
     };
+    let locked = state.reservations.iter().filter(|open| !open.is_unlocked && open.get_downstream() == debtor);
+    let locked_amount: Amount = locked.filter(|open| open.debtor == debtor).map(|open| open.reserve.amount).sum();
     let mut unnamed_amounts = [
         (OmissionCause::Credit, account.credit.max(own_credit)),
         sum_reports(OmissionCause::PendingCredit),
         sum_reports(OmissionCause::ShortConfirmation),
         // What is still provisional is reserved by a restore, which may abort.
-        (OmissionCause::OpenLift, state.get_reserved_amount(debtor) + state.get_provisional_amount(debtor)),
+        (OmissionCause::OpenLift, locked_amount + state.get_provisional_amount(debtor)),
     ];
     for DraftBill { bill, .. } in drafts {
         for report in named_amounts.get(&DocumentKind::Invoice.get_identity(&bill.number)).into_iter().flatten() {
@@ -294,6 +299,14 @@ fn omit_reported_amounts(drafts: &mut [DraftBill], state: &TrustlineState, debto
         }
         unnamed_amounts.iter_mut().for_each(|(cause, amount)| *amount -= bill.omit_amount(*cause, *amount));
     }
+}
+
+/// Leaves out, oldest due first, what the ledger would keep waiting for the late commit of an unlocked lift.
+fn omit_stalled_amount(drafts: &mut [DraftBill], state: &TrustlineState, debtor: Side) {
+    let Some(room) = state.find_unlocked_room(debtor.get_opposite()) else { return };
+    let total: Amount = drafts.iter().map(|draft| draft.bill.amount).sum();
+    let mut excess = total + state.get_held_amount(debtor) - room;
+    drafts.iter_mut().for_each(|draft| excess -= draft.bill.omit_amount(OmissionCause::StalledLift, excess));
 }
 
 /// An announcement fills its invoices in order, so only its last one can be paid in part.

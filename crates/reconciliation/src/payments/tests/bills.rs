@@ -35,6 +35,14 @@ fn run_bill_step(mill: &mut Mill, step: &str, queued: &mut Vec<Document>) {
     let units = amount.0 / 100;
     let (issuer, body) = match words[0] {
         "reserve" => return mill.append_entry(0, SUPPLIER, build_reserve(1, units)).unwrap(),
+        "unlock" => {
+            let Operation::Reserve(reserve) = build_reserve(1, 1) else { unreachable!() };
+            return mill.append_entry(0, OWN_SIDE, Operation::Unlock(reserve.lift_id)).unwrap();
+        }
+        "grant" => (OWN_SIDE, DocumentBody::Amend(vec![Setting::GrantedLimit(amount)])),
+        "later-bill" => {
+            (SUPPLIER, DocumentBody::Invoice { amount, issue_date: None, due_date: Some(day.add_days(30)) })
+        }
         "commit" => return mill.append_entry(0, OWN_SIDE, build_settle(1, true)).unwrap(),
         "restore" => {
             let Operation::Reserve(reserve) = build_reserve(2, units) else { unreachable!() };
@@ -141,6 +149,10 @@ fn pays_only_what_nothing_else_pays() {
         ("reserve 150; commit", "A-100 0, B-50 150, C 300"),
         ("reserve 150", "A 0 OpenLift 100, B 150 OpenLift 50, C 300"),
         ("reserve 150; commit; restore 70", "A-80 0 OpenLift 20, B 150 OpenLift 50, C 300"),
+        ("reserve 150; unlock", "A 100, B 200, C 300"),
+        ("grant 0; later-bill 150; reserve 150; unlock", "A 100, B 200, C 300"),
+        ("grant 20; later-bill 100; reserve 150; unlock", "A 70 StalledLift 30, B 200, C 300"),
+        ("grant 0; reserve 150; unlock", "A 0 StalledLift 100, B 150 StalledLift 50, C 300"),
         ("credit 50 B; dispute 40 A", "A 60 Disputed 40, B 150, C 300"),
         ("hold 10 A; hold 20 B", "A 90 Disputed 10, B 180 Disputed 20, C 300"),
         ("queued dispute 200 B", "A 100, B 0 Disputed 200, C 300"),
