@@ -1,7 +1,9 @@
 # 7655: An old disk resumed a run whose file it had lost
 
-- **Status:** fixed, unless no holder was connected when the file was stored.
+- **Status:** fixed.
 - **Symptom:** The disk of an interrupted run equals an old disk of a finished one. The next run released its announcements and paid the bills again.
-- **Cause:** One current holder, or without holders the suppliers' logs, counted as proof that there was no file. That holder may have missed the file, and the logs gain no entry after it.
-- **Fix:** A run is resumed only if there are holders, all are current, and none can have been replaced for its absence. Otherwise its bills are left out until the owner cancels it. An entry in a supplier's log before the file is shown would close the rest, but release 0.4.0 has no entry without an effect.
-- **Test:** `resumes_an_interrupted_run_only_after_all_holders_have_answered`. `old_disk_does_not_resume_a_run_whose_file_it_has_lost` resumed without holders, so it now has one that is gone after the rollback.
+- **Cause:** The node tried to prove that the run never had a file. A first fix asked all holders, but none may have been connected when the file was stored.
+- **Fix:** No proof is needed, because no run releases a saved announcement. An interrupted run gets the file of its saved announcements under its own id, and the next run names it and leaves out its bills. That is the state after a crash just behind the last write, and also the state that the rollback had lost.
+- **Not built:** An entry in a supplier's log before the file is shown. It adds a round trip on which the file depends, a resumed run needs every supplier online, and the entry is lost with that supplier's disk.
+- **Cost:** After a crash, the owner fetches the file with a second command. A client that repeats its `request_id` gets the run at once.
+- **Test:** `undetected_rollback_to_the_middle_of_a_run_pays_no_bill_again` paid 150 twice before the fix. `finishes_an_interrupted_run_once_its_suppliers_have_answered` replaces the test of resuming.

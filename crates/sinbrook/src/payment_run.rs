@@ -226,7 +226,8 @@ fn print_earlier_runs(client: &Client, result: &RunResult) -> anyhow::Result<()>
     }
     for RunSummary { id, .. } in runs.iter().filter(|run| run.state == RunState::Incomplete) {
         eprintln!(
-            "Run {id} has no file on this disk. If your bank has not got one, run `sinbrook cancel-payment {id}`."
+            "Run {id} has no file on this disk. Repeat this command once its suppliers are online. Or, if your bank has \
+             not got a file, run `sinbrook cancel-payment {id}`."
         );
     }
     Ok(())

@@ -19,9 +19,9 @@ use crate::bank_details::{ApprovalState, SupplierAccount};
 use crate::{Service, ServiceError};
 
 /// The time between two attempts for a supplier, in which most lifts finish.
-const RETRY_DELAY: Duration = Duration::from_millis(200);
+pub(super) const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A run ends after this many rounds in which no supplier was finished.
-const MAX_IDLE_ROUNDS: usize = 8;
+pub(super) const MAX_IDLE_ROUNDS: usize = 8;
 /// After this many of them, it pays what unfinished lifts leave. Waiting saves a second transfer for the rest.
 const LIFT_WAIT_ROUNDS: usize = 4;
 
@@ -33,9 +33,9 @@ impl Service {
         selection: &RunSelection,
     ) -> Result<(), ServiceError> {
         let mut ids = selection.max_amounts.as_ref().map(|amounts| BTreeSet::from_iter(amounts.keys().copied()));
-        let (first_index, mut idle_round_count) = (run.targets.len(), 0);
+        let mut idle_round_count = 0;
         while idle_round_count < MAX_IDLE_ROUNDS {
-            let references = group_references(run.list_references().split_off(first_index));
+            let references = group_references(run.list_references());
             let plans = self.plan_suppliers(RunSelection { references, ..selection.clone() }, ids.clone()).await?;
             let (old_target_count, mut unfinished) = (run.targets.len(), BTreeSet::new());
             let (mut documents, mut document_ids) = (Vec::new(), Vec::new());
@@ -82,7 +82,7 @@ impl Service {
         let local_settings = self.local_settings.get();
         let read_all = move |ledger: &Reader| {
             let mut transfers = Vec::new();
-            for view in views.iter().filter(|view| view.has_caught_up) {
+            for view in &views {
                 view.read(ledger, |log| {
                     let SupplierAccount { peer, state: ApprovalState::Approved, approved: Some(details), .. } =
                         SupplierAccount::new(view.get_peer_reference(), log.find_peer_bank_details(), &local_settings)

@@ -2,7 +2,8 @@
 //!
 //! A run stores the references that it will use, announces its payments, releases those that are not saved, and then
 //! stores the others as its file. So every transfer of a file has a saved announcement, which keeps its invoices out of
-//! set-offs and of later runs, and a run without that last record has never shown a file.
+//! set-offs and of later runs. An old disk of a finished run equals that of an interrupted one, so an interrupted run is
+//! finished, and only its owner releases a saved announcement.
 
 mod announcing;
 mod planning;
@@ -10,7 +11,6 @@ mod records;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use jiff::civil::Date;
 use jiff::{Timestamp, ToSpan};
@@ -26,6 +26,7 @@ use sinbrook_store::database::Reader;
 use sinbrook_store::local_settings::validate_label;
 use utoipa::ToSchema;
 
+use self::announcing::{MAX_IDLE_ROUNDS, RETRY_DELAY};
 pub use self::planning::SupplierBills;
 use self::planning::{RunSelection, SupplierPlan, group_references};
 use self::records::RunRecord;
@@ -35,8 +36,6 @@ use crate::{ErrorCode, PageQuery, Service, ServiceError};
 /// The ledger takes a posted day five days after an announcement to have its money. This leaves two days for the
 /// transfer, and lets a run on Friday pay on Monday.
 const MAX_EXECUTION_DAYS: i32 = 3;
-/// An absent holder is replaced after three days, and may be the only one that has the file of a run.
-const MAX_RESUME_AGE: Duration = Duration::from_hours(48);
 
 /// Selects the bills of a run.
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -112,11 +111,10 @@ pub struct RunCancellation {
 
 impl Service {
     /// Returns what a run would pay of the bills that are due by `due_by`.
-    pub async fn preview_payment_run(&self, due_by: Date) -> Result<RunPreview, ServiceError> {
+    pub async fn preview_payment_run(self: &Arc<Self>, due_by: Date) -> Result<RunPreview, ServiceError> {
         let _guard = self.start_plan().await;
-        let interrupted = self.find_interrupted_run(&self.read_runs().await?).await;
-        let released = group_references(interrupted.iter().flat_map(RunRecord::list_references));
-        let plans = self.plan_suppliers(RunSelection { due_by, released, ..RunSelection::default() }, None).await?;
+        self.finish_interrupted_runs().await?;
+        let plans = self.plan_suppliers(RunSelection { due_by, ..RunSelection::default() }, None).await?;
         let suppliers = Vec::from_iter(plans.into_iter().map(SupplierPlan::into_bills));
         Ok(RunPreview { total: suppliers.iter().map(|supplier| supplier.amount).sum(), suppliers })
     }
@@ -124,17 +122,13 @@ impl Service {
     /// Makes the provisional amounts on the due bills final, announces the rest, and stores the file.
     pub async fn create_payment_run(self: &Arc<Self>, request: RunRequest) -> Result<RunResult, ServiceError> {
         let _guard = self.start_plan().await;
+        self.finish_interrupted_runs().await?;
         let runs = self.read_runs().await?;
         let is_repeated = |run: &&RunRecord| run.summary.payment_count > 0 && run.request_id == request.request_id;
         if let Some(run) = request.request_id.as_ref().and_then(|_| runs.iter().find(is_repeated)) {
             return Ok(RunResult { run: Some(run.summary.clone()), suppliers: Vec::new() });
         }
         let mut run = self.build_run(&request).await?;
-        // The same id lets the bank refuse the file if an undetected rollback has hidden an earlier one.
-        if let Some(interrupted) = self.find_interrupted_run(&runs).await {
-            self.release_announcements(interrupted.list_references()).await?;
-            (run.summary.id, run.targets) = (interrupted.summary.id, interrupted.targets);
-        }
         let list_amounts =
             |items: Vec<SelectedSupplier>| items.iter().map(|item| (item.trustline_id, item.max_amount)).collect();
         let selection = RunSelection {
@@ -144,18 +138,14 @@ impl Service {
         };
         self.announce_payments(&mut run, &selection).await?;
         let transfers = self.read_transfers(&run).await?;
-        let paid = BTreeSet::from_iter(transfers.iter().map(|transfer| &transfer.reference));
-        let (kept, unsaved) = run.list_references().into_iter().partition::<Vec<_>, _>(|(_, item)| paid.contains(item));
+        let (kept, unsaved) = run.split_references(&transfers);
         self.release_announcements(unsaved.clone()).await?;
         let (references, released) = (group_references(kept), group_references(unsaved));
         let plans =
             self.plan_suppliers(RunSelection { references, released, is_finished: true, ..selection }, None).await?;
         self.archive_old_runs(runs).await;
-        if !std::mem::take(&mut run.targets).is_empty() {
-            run.summary.state = if transfers.is_empty() { RunState::Cancelled } else { RunState::Ready };
-            (run.summary.payment_count, run.summary.total) =
-                (transfers.len(), transfers.iter().map(|item| item.amount).sum());
-            self.save_run(&run, &transfers).await;
+        if !run.targets.is_empty() {
+            self.save_file(&mut run, &transfers).await;
         }
         let suppliers = plans.into_iter().map(SupplierPlan::into_bills).collect();
         Ok(RunResult { run: (!transfers.is_empty()).then_some(run.summary), suppliers })
@@ -191,20 +181,27 @@ impl Service {
         Ok(RunRecord { summary, request_id: request.request_id.clone(), targets: Vec::new() })
     }
 
-    /// Returns an incomplete run that has never had a file. An old disk shows a finished run as incomplete too, and its logs
-    /// may be complete, so each holder must have compared the disk. The caller has started a plan.
-    async fn find_interrupted_run(&self, runs: &[RunRecord]) -> Option<RunRecord> {
-        let run = runs.iter().find(|run| run.summary.state == RunState::Incomplete)?;
-        self.engine.store_decisions().await;
-        let created_at = run.summary.created_at;
-        let is_recent = created_at > to_timestamp(read_wall_clock() - MAX_RESUME_AGE);
-        let has_current_disk = move |node: &Node| {
-            let holders = node.get_recovery_status().holders;
-            !is_restored_since(node, created_at)
-                && !holders.is_empty()
-                && holders.iter().all(|holder| holder.is_current)
-        };
-        (is_recent && self.engine.read_uncommitted(has_current_disk).await).then(|| run.clone())
+    /// Gives each incomplete run the file of its saved announcements, once the logs show that it has no others. A
+    /// restored node leaves that to the owner. The caller has started a plan.
+    async fn finish_interrupted_runs(self: &Arc<Self>) -> Result<(), ServiceError> {
+        for mut run in self.read_runs().await?.into_iter().filter(|run| run.summary.state == RunState::Incomplete) {
+            for _ in 0..MAX_IDLE_ROUNDS {
+                let transfers = self.read_transfers(&run).await?;
+                let (created_at, unsaved) = (run.summary.created_at, run.split_references(&transfers).1);
+                let references = unsaved.clone();
+                let check_logs =
+                    move |node: &Node| has_any_hold(node, &references).filter(|_| !is_restored_since(node, created_at));
+                let Some(has_hold) = self.engine.read_uncommitted(check_logs).await else { break };
+                if !has_hold {
+                    self.release_announcements(unsaved).await?;
+                    self.save_file(&mut run, &transfers).await;
+                    break;
+                }
+                // The outbox has sent an announcement that is not saved yet.
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        }
+        Ok(())
     }
 
     /// Returns a page of the runs, newest first.
@@ -332,6 +329,14 @@ impl Service {
 
 fn is_restored_since(node: &Node, time: Timestamp) -> bool {
     node.get_restored_at().is_some_and(|restored_at| to_timestamp(restored_at) >= time)
+}
+
+/// Returns whether any of the announcements `references` is open, or `None` unless all of their trustlines are synced.
+fn has_any_hold(node: &Node, references: &[(TrustlineId, String)]) -> Option<bool> {
+    references.iter().try_fold(false, |has_hold, (id, reference)| {
+        let link = node.find_link(*id).filter(|link| node.get_trustline(*link).is_synced)?;
+        Some(has_hold || node.get_hold_amount(link, reference) > Amount::ZERO)
+    })
 }
 
 fn have_caught_up(node: &Node, ids: &[TrustlineId]) -> bool {

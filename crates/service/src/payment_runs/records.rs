@@ -1,5 +1,6 @@
 //! The stored form of payment runs. They are settings, so backups and the recovery record have them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use jiff::Timestamp;
@@ -23,6 +24,9 @@ const TRANSFER_SECTION: &str = "payment_files";
 const TRANSFERS_PER_RECORD: usize = 50;
 /// How long the transfers of a run are kept, which bounds the recovery record. The logs keep their announcements.
 const RETENTION: Duration = Duration::from_hours(90 * 24);
+
+/// The trustline and the number of an announcement.
+type Reference = (TrustlineId, String);
 
 /// Whether a run has a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -74,8 +78,14 @@ pub(super) struct RunRecord {
 
 impl RunRecord {
     /// Returns each of `targets` with its reference.
-    pub fn list_references(&self) -> Vec<(TrustlineId, String)> {
+    pub fn list_references(&self) -> Vec<Reference> {
         self.targets.iter().enumerate().map(|(index, id)| (*id, format_reference(&self.summary.id, index))).collect()
+    }
+
+    /// Returns the references that `transfers` has, and the others.
+    pub fn split_references(&self, transfers: &[BankTransfer]) -> (Vec<Reference>, Vec<Reference>) {
+        let paid = BTreeSet::from_iter(transfers.iter().map(|transfer| &transfer.reference));
+        self.list_references().into_iter().partition(|(_, reference)| paid.contains(reference))
     }
 
     fn build_record(&self) -> Record {
@@ -127,6 +137,15 @@ impl Service {
         let records = chunks.map(|(index, chunk)| build_transfer_record(&run.summary.id, index, Some(chunk)));
         self.write_records(records.chain([run.build_record()]).collect()).await;
         self.engine.store_decisions().await;
+    }
+
+    /// Finishes `run`, and stores `transfers` as its file.
+    pub(super) async fn save_file(&self, run: &mut RunRecord, transfers: &[BankTransfer]) {
+        run.targets.clear();
+        run.summary.state = if transfers.is_empty() { RunState::Cancelled } else { RunState::Ready };
+        run.summary.payment_count = transfers.len();
+        run.summary.total = transfers.iter().map(|transfer| transfer.amount).sum();
+        self.save_run(run, transfers).await;
     }
 
     /// Deletes the transfers of those `runs` that are older than [`RETENTION`].

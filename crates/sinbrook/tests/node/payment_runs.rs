@@ -42,7 +42,10 @@ fn add_supplier(payer: &TestNode, supplier: &TestNode) -> TrustlineId {
 /// Returns a bakery that owes a mill 100 for M-1 and 50 for M-2, which are due, and 7 for M-3, which is not.
 fn launch_firms(mut bakery: TestNode) -> (TestNode, TestNode, TrustlineId) {
     bakery.save_config_and_start();
-    let mill = TestNode::launch("Mill");
+    add_bills(bakery, TestNode::launch("Mill"))
+}
+
+fn add_bills(bakery: TestNode, mill: TestNode) -> (TestNode, TestNode, TrustlineId) {
     bakery.run_json(&["bank-details", "--iban", OTHER_IBAN, "--holder", "J. Smith"]);
     let id = add_supplier(&bakery, &mill);
     for (number, amount, offset_days) in [("M-1", "100", -31), ("M-2", "50", 0), ("M-3", "7", 1)] {
@@ -280,6 +283,10 @@ fn interrupt_run(payer: &mut TestNode, supplier: &TestNode, has_started: impl Fn
     payer.wait_for_exit();
 }
 
+fn has_queued_announcement(payer: &TestNode) -> bool {
+    list_field(payer, "/v1/outbox", "kind")[0] == "announcement"
+}
+
 fn wait_for_holders(node: &TestNode, holder_count: usize) {
     wait_until("the holders have the record", || {
         let status: Value = node.client.post("/v1/recovery/store", &()).unwrap();
@@ -287,9 +294,9 @@ fn wait_for_holders(node: &TestNode, holder_count: usize) {
     });
 }
 
-/// The disk of an interrupted run is also an old disk of a finished one, which any one holder may be alone to know.
+/// The disk of an interrupted run is also an old disk of a finished one, so no later run may pay its bills.
 #[test]
-fn resumes_an_interrupted_run_only_after_all_holders_have_answered() {
+fn finishes_an_interrupted_run_once_its_suppliers_have_answered() {
     for holder_count in [0, 2] {
         let mut bakery = TestNode::create("Bakery");
         bakery.config.recovery_holder_count = Some(holder_count);
@@ -301,26 +308,18 @@ fn resumes_an_interrupted_run_only_after_all_holders_have_answered() {
         wait_for_holders(bakery, holder_count);
         interrupt_run(bakery, &farm, |_| mill.get_trustline(*id).unwrap().peer.held > Amount::ZERO);
         farm.stop(Signal::KILL);
-        if holder_count == 0 {
-            farm.start();
-        }
         bakery.start();
         wait_for_agreement(bakery, mill, *id);
         let run_id = list_field(bakery, "/v1/payment-runs", "id")[0].as_str().unwrap().to_owned();
-        if holder_count == 0 {
-            wait_for_agreement(bakery, &farm, farm_id);
-        }
-        let request = json!({"due_by": format_day(0), "suppliers": [{"trustline_id": id, "max_amount": "150"}]});
-        let result: RunResult = bakery.client.post("/v1/payment-runs", &request).unwrap();
-        assert!(result.run.is_none(), "{holder_count} holders: {}", describe_result(&result));
-        if holder_count == 0 {
-            bakery.run_json(&["cancel-payment", &run_id, "--yes"]);
-        } else {
-            farm.start();
-        }
+        assert!(post_run(bakery).unwrap().run.is_none(), "{holder_count} holders");
+        assert_eq!(get_error(read_file(bakery, &run_id)), (409, "conflict".into()));
+        farm.start();
         wait_for_agreement(bakery, &farm, farm_id);
         wait_for_holders(bakery, holder_count);
-        assert_eq!(make_run(bakery), "159.00");
+        assert!(post_run(bakery).unwrap().run.is_none_or(|run| run.total == Amount(900)));
+        assert!(read_file(bakery, &run_id).unwrap().contains("M-1, M-2"));
+        let expected = [("F-1", 900), ("M-1", 10_000), ("M-2", 5_000)];
+        assert_eq!(check_files(bakery), expected.map(|(number, cents)| (number.into(), Amount(cents))).into());
     }
 }
 
@@ -341,13 +340,17 @@ fn old_disk_does_not_resume_a_run_whose_file_it_has_lost() {
     wait_for_holders(&bakery, 1);
     bakery.stop(Signal::TERM);
     let (bakery, mill, id) = &mut launch_firms(bakery);
-    interrupt_run(bakery, mill, |payer| list_field(payer, "/v1/payment-runs", "state")[0] == "incomplete");
+    interrupt_run(bakery, mill, has_queued_announcement);
     let old_files = read_files(bakery);
     mill.send_signal(Signal::CONT);
     bakery.start();
     wait_for_agreement(bakery, mill, *id);
     wait_for_holders(bakery, 1);
-    let run_id = post_run(bakery).unwrap().run.unwrap().id;
+    wait_until("the announcement is saved", || bakery.get_status().pending_count == 0);
+    assert_eq!(make_run(bakery), "0.00 Announced");
+    let run_id = list_ready_runs(bakery).remove(0).summary.id;
+    mill.run_json(&["invoice", "Bakery", "M-4", "1", "--due-date", &format_day(1)]);
+    wait_for_agreement(bakery, mill, *id);
 
     drop(holder);
     bakery.stop(Signal::KILL);
@@ -364,6 +367,41 @@ fn old_disk_does_not_resume_a_run_whose_file_it_has_lost() {
     assert_eq!(get_error(read_file(bakery, &run_id)), (409, "conflict".into()));
     bakery.run_json(&["cancel-payment", &run_id, "--yes"]);
     assert_eq!(make_run(bakery), "150.00");
+}
+
+/// The copy has the announcement, the holder misses the file, and no log grows, so nothing shows the rollback.
+#[test]
+fn undetected_rollback_to_the_middle_of_a_run_pays_no_bill_again() {
+    let mut pairs = std::iter::repeat_with(|| ["Bakery", "Mill"].map(TestNode::create));
+    let [mut bakery, mut mill] =
+        pairs.find(|[sequencer, follower]| sequencer.public_key < follower.public_key).unwrap();
+    bakery.config.recovery_holder_count = Some(1);
+    bakery.save_config_and_start();
+    let mut holder = TestNode::launch("Farm");
+    open_trustline(&bakery, &holder);
+    wait_for_holders(&bakery, 1);
+    mill.start();
+    let (bakery, mill, id) = &mut add_bills(bakery, mill);
+    mill.send_signal(Signal::STOP);
+    let (old_files, run_id) = std::thread::scope(|scope| {
+        let run = scope.spawn(|| post_run(bakery).unwrap().run.unwrap());
+        wait_until("the announcement is stored", || has_queued_announcement(bakery));
+        bakery.send_signal(Signal::STOP);
+        let old_files = read_files(bakery);
+        holder.stop(Signal::KILL);
+        [&*mill, bakery].iter().for_each(|node| node.send_signal(Signal::CONT));
+        (old_files, run.join().unwrap().id)
+    });
+    let content = read_file(bakery, &run_id).unwrap();
+
+    bakery.stop(Signal::KILL);
+    reset_directory(bakery, &old_files);
+    holder.start();
+    bakery.start();
+    wait_for_agreement(bakery, mill, *id);
+    wait_for_holders(bakery, 1);
+    assert_eq!(make_run(bakery), "0.00 Announced", "bug 7655");
+    assert_eq!(read_file(bakery, &run_id).unwrap(), content);
 }
 
 #[test]
