@@ -3,6 +3,7 @@
 //! SQLite checks its own checksums only when it recovers a WAL, and they cover the reserved bytes of each page. So these
 //! are kept in memory: those of the pages that this process has written, and of the frames that were valid when it opened
 //! the WAL. It verifies those itself, because SQLite skips the recovery while another process has the database open.
+//! A process without a writer checks no frame, because another one may be writing them.
 
 #![expect(unsafe_code, reason = "SQLite has only a C interface for a VFS")]
 
@@ -16,42 +17,50 @@ use std::{fs, io, slice};
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods};
 use sinbrook_platform::disk::{FileId, read_file_id};
 
-/// SQLite's default page size.
-pub(crate) const PAGE_BYTES: usize = 4096;
 const WAL_HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
-/// A frame is a header and a page. The header of the WAL is shorter than a frame.
-const FRAME_BYTES: usize = FRAME_HEADER_BYTES + PAGE_BYTES;
 
 /// The base VFS uses one table of methods for all WAL files.
 static BASE_METHODS: OnceLock<sqlite3_io_methods> = OnceLock::new();
 static CHECKED_METHODS: OnceLock<sqlite3_io_methods> = OnceLock::new();
 
-/// The WAL of each open `sqlite3_file`, by its address.
-static OPEN_FILES: Mutex<BTreeMap<usize, Arc<Wal>>> = Mutex::new(BTreeMap::new());
+/// The WAL of each open `sqlite3_file`, and whether that is a writer's, by its address.
+static OPEN_FILES: Mutex<BTreeMap<usize, (Arc<Wal>, bool)>> = Mutex::new(BTreeMap::new());
 
 /// What all connections to one WAL share.
 struct Wal {
     /// A WAL that was deleted may still be open beside its successor.
     file_id: FileId,
+    page_bytes: usize,
+    state: Mutex<WalState>,
+}
+
+#[derive(Default)]
+struct WalState {
+    writer_count: usize,
     /// The checksum of each frame's page, by the frame's index. It is `None` once damage was found, so that every later
     /// access fails: SQLite ignores the errors of an automatic checkpoint.
-    checksums: Mutex<Option<Vec<Option<u32>>>>,
+    checksums: Option<Vec<Option<u32>>>,
 }
 
 impl Wal {
     /// Compares the page in `bytes`, at `offset`, with its recorded checksum, or records it if `is_write`.
     fn check_access(&self, bytes: &[u8], offset: i64, is_write: bool) -> c_int {
-        let mut state = lock_mutex(&self.checksums);
-        let Some(checksums) = state.as_mut() else { return ffi::SQLITE_IOERR_DATA };
-        let Some(page) = bytes.last_chunk::<PAGE_BYTES>() else { return ffi::SQLITE_OK };
-        let (index, checksum) = (offset as usize / FRAME_BYTES, Some(crc32fast::hash(page)));
+        let mut state = lock_mutex(&self.state);
+        if state.writer_count == 0 {
+            return ffi::SQLITE_OK;
+        }
+        let Some(checksums) = state.checksums.as_mut() else { return ffi::SQLITE_IOERR_DATA };
+        let Some(page_start) = bytes.len().checked_sub(self.page_bytes) else { return ffi::SQLITE_OK };
+        // A frame is a header and a page. The header of the WAL is shorter than a frame.
+        let frame_bytes = FRAME_HEADER_BYTES + self.page_bytes;
+        let (index, checksum) = (offset as usize / frame_bytes, Some(crc32fast::hash(&bytes[page_start..])));
         checksums.resize(checksums.len().max(index + 1), None);
         // Only a recovery reads a whole frame that is not valid, and it ignores that frame.
-        if is_write || checksums[index].is_none() && bytes.len() == FRAME_BYTES {
+        if is_write || checksums[index].is_none() && bytes.len() == frame_bytes {
             checksums[index] = checksum;
         } else if checksums[index] != checksum {
-            *state = None;
+            state.checksums = None;
             return ffi::SQLITE_IOERR_DATA;
         }
         ffi::SQLITE_OK
@@ -59,10 +68,11 @@ impl Wal {
 }
 
 /// Returns the checksum of the page of each frame of `wal`, up to the first that fails SQLite's cumulative checksum.
-fn read_valid_frames(wal: fs::File) -> io::Result<Vec<Option<u32>>> {
+fn read_valid_frames(wal: fs::File, page_bytes: usize) -> io::Result<Vec<Option<u32>>> {
     let (length, mut wal) = (wal.metadata()?.len() as usize, io::BufReader::new(wal));
     let Some(frame_bytes) = length.checked_sub(WAL_HEADER_BYTES) else { return Ok(Vec::new()) };
-    let (mut header, mut frame, mut checksums) = ([0; WAL_HEADER_BYTES], [0; FRAME_BYTES], Vec::new());
+    let (mut header, mut frame, mut checksums) =
+        ([0; WAL_HEADER_BYTES], vec![0; FRAME_HEADER_BYTES + page_bytes], Vec::new());
     wal.read_exact(&mut header)?;
     // The last bit of the magic number is the byte order of the words that are summed.
     let decode_word = if header[3] & 1 == 1 { u32::from_be_bytes } else { u32::from_le_bytes };
@@ -73,7 +83,7 @@ fn read_valid_frames(wal: fs::File) -> io::Result<Vec<Option<u32>>> {
         })
     };
     let mut sums = add_bytes([0; 2], &header[..24]);
-    for _ in 0..frame_bytes / FRAME_BYTES {
+    for _ in 0..frame_bytes / frame.len() {
         wal.read_exact(&mut frame)?;
         let (frame_header, page) = frame.split_at(FRAME_HEADER_BYTES);
         sums = add_bytes(add_bytes(sums, &frame_header[..8]), page);
@@ -94,14 +104,26 @@ fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 /// # Safety
 ///
 /// `file` must be the WAL at `path`, which the base VFS has just opened.
-pub(crate) unsafe fn wrap_file(file: *mut sqlite3_file, path: &Path) -> io::Result<()> {
+pub(crate) unsafe fn wrap_file(
+    file: *mut sqlite3_file,
+    path: &Path,
+    page_bytes: usize,
+    is_writer: bool,
+) -> io::Result<()> {
     let file_id = read_file_id(path)?;
     let mut open_files = lock_mutex(&OPEN_FILES);
-    let wal = match open_files.values().find(|wal| wal.file_id == file_id) {
-        Some(wal) => wal.clone(),
-        None => Arc::new(Wal { file_id, checksums: Some(read_valid_frames(fs::File::open(path)?)?).into() }),
+    let wal = match open_files.values().find(|(wal, _)| wal.file_id == file_id) {
+        Some((wal, _)) => wal.clone(),
+        None => Arc::new(Wal { file_id, page_bytes, state: Mutex::default() }),
     };
-    open_files.insert(file.addr(), wal);
+    if is_writer {
+        let mut state = lock_mutex(&wal.state);
+        if state.writer_count == 0 {
+            state.checksums = Some(read_valid_frames(fs::File::open(path)?, page_bytes)?);
+        }
+        state.writer_count += 1;
+    }
+    open_files.insert(file.addr(), (wal, is_writer));
     // SAFETY: A successful `xOpen` has set `pMethods`.
     unsafe {
         let base_methods = *BASE_METHODS.get_or_init(|| *(*file).pMethods);
@@ -117,12 +139,14 @@ pub(crate) unsafe fn wrap_file(file: *mut sqlite3_file, path: &Path) -> io::Resu
 
 fn check_file_access(file: *mut sqlite3_file, bytes: &[u8], offset: i64, is_write: bool) -> c_int {
     let wal = lock_mutex(&OPEN_FILES).get(&file.addr()).cloned();
-    wal.map_or(ffi::SQLITE_MISUSE, |wal| wal.check_access(bytes, offset, is_write))
+    wal.map_or(ffi::SQLITE_MISUSE, |(wal, _)| wal.check_access(bytes, offset, is_write))
 }
 
 unsafe extern "C" fn close_file(file: *mut sqlite3_file) -> c_int {
     let Some(close) = BASE_METHODS.get().and_then(|methods| methods.xClose) else { return ffi::SQLITE_MISUSE };
-    lock_mutex(&OPEN_FILES).remove(&file.addr());
+    if let Some((wal, true)) = lock_mutex(&OPEN_FILES).remove(&file.addr()) {
+        lock_mutex(&wal.state).writer_count -= 1;
+    }
     // SAFETY: `file` is an open file of the base VFS.
     unsafe { close(file) }
 }

@@ -12,6 +12,7 @@ use sinbrook_platform::files::{
 use sinbrook_protocol::recovery::RESTORE_KEY;
 use sinbrook_protocol::{Identity, PublicKey, Signer};
 use sinbrook_reports::create_books;
+use sinbrook_sqlite::checksums::{TrustedPages, fill_checksums};
 use tempfile::NamedTempFile;
 
 use crate::DirectoryError;
@@ -99,6 +100,7 @@ pub fn restore_backup(
         notes.push(format!("The directory's transfers are corrupt, and were moved to {}.", path.display()));
     }
     restore_transfers(ledger.path(), data_directory)?;
+    fill_checksums(ledger.path(), TrustedPages::All).map_err(attach_path(ledger.path()))?;
     create_books(data_directory).map_err(attach_path(data_directory))?;
     persist_file(ledger, data_directory, &ledger_path)?;
     let new_key = is_export.then(|| load_identity(data_directory)).transpose()?;

@@ -64,6 +64,24 @@ fn queues_invoices_across_restarts_while_the_peer_is_stopped() {
 }
 
 #[test]
+fn damaged_page_stops_the_node_and_its_partner_returns_the_ledger() {
+    let ([mut node, peer], trustline) = launch_pair();
+    assert_eq!(node.post_invoice(trustline, "1", "10.00").unwrap(), "saved");
+    store_record(&node);
+    assert!(node.stop(Signal::TERM).success());
+    let path = node.data_directory.join(LEDGER_FILE_NAME);
+    let mut bytes = fs::read(&path).unwrap();
+    let offsets = Vec::from_iter((0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(b"local/locator")));
+    offsets.into_iter().for_each(|offset| bytes[offset + 12] ^= 1);
+    fs::write(&path, bytes).unwrap();
+    assert!(node.run_failing(&["run"]).contains("Move the files ledger.sqlite* elsewhere"));
+
+    take_ledger(&node);
+    node.start();
+    assert_eq!(list_invoice_numbers(&wait_for_agreement(&node, &peer, trustline)), ["1"]);
+}
+
+#[test]
 fn keeps_every_accepted_invoice_when_killed_under_load() {
     let (mut nodes, trustline) = launch_pair();
     let mut accepted = BTreeSet::new();

@@ -7,14 +7,16 @@ use std::ops::RangeInclusive;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sinbrook_protocol::wire;
+use sinbrook_sqlite::checksums::CHECKSUM_BYTES;
 
 use super::StoreError;
 use super::schema::{PAGE_BYTES, decode_bytes};
 
+const USABLE_PAGE_BYTES: usize = PAGE_BYTES as usize - CHECKSUM_BYTES;
 /// The largest block within one page. SQLite needs 35 bytes of that, and the row's header 4.
-pub(super) const SMALL_BLOCK_BYTES: usize = PAGE_BYTES as usize - 39;
+pub(super) const SMALL_BLOCK_BYTES: usize = USABLE_PAGE_BYTES - 39;
 /// The same with two overflow pages.
-pub(super) const LARGE_BLOCK_BYTES: usize = SMALL_BLOCK_BYTES + 2 * (PAGE_BYTES as usize - 4);
+pub(super) const LARGE_BLOCK_BYTES: usize = SMALL_BLOCK_BYTES + 2 * (USABLE_PAGE_BYTES - 4);
 
 /// One byte of LZ4 expands to at most this many.
 const MAX_COMPRESSION_RATIO: usize = 255;

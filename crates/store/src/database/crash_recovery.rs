@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use rusqlite::Connection;
+use rusqlite::{Connection, OpenFlags};
 
 use super::StoreError;
 use super::decisions::merge_copy;
@@ -10,7 +10,8 @@ use super::legacy::import_directory;
 use super::locator::import_copy;
 use super::log::{Overlay, read_log, sync_log};
 use super::migration::migrate_database;
-use super::schema::{FORMAT_VERSION, Salt, open_read_only, read_format, read_salt};
+use super::page_checksums::open_database;
+use super::schema::{BLOCK_FORMAT, Salt, open_read_only, read_format, read_salt};
 use super::transaction::{apply_writes, run_transaction};
 use super::wal::Wal;
 
@@ -23,7 +24,7 @@ pub(super) fn recover_database(
     data_directory: Option<&Path>,
 ) -> Result<Salt, StoreError> {
     run_transaction(connection, || {
-        if format_version < FORMAT_VERSION {
+        if format_version < BLOCK_FORMAT {
             migrate_database(connection, format_version, log_bytes)?;
         } else {
             let mut overlay = Overlay::new(read_salt(connection)?);
@@ -37,13 +38,13 @@ pub(super) fn recover_database(
     })
 }
 
-/// Writes one moment of the ledger in `data_directory` to the empty or absent file `path`, as a database of the current
-/// format without auxiliary files.
+/// Writes one moment of the ledger in `data_directory` to the empty or absent file `path`, as a database with the current
+/// tables and without auxiliary files.
 pub fn copy_ledger(data_directory: &Path, path: &Path) -> Result<(), StoreError> {
     let (connection, _) = open_read_only(data_directory)?;
     let log_bytes = read_log(data_directory)?;
     connection.execute("VACUUM INTO CAST(? AS TEXT)", [path.as_os_str().as_encoded_bytes()])?;
-    let copy = Connection::open(path)?;
+    let copy = open_database(path, OpenFlags::default())?;
     recover_database(&copy, read_format(&copy, path)?, &log_bytes, Some(data_directory))?;
     // The copy must have no commit that the original can still lose.
     Wal::open(data_directory)?.iter().try_for_each(Wal::sync)?;

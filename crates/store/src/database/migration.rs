@@ -28,16 +28,13 @@ use super::entry_blocks::{append_entries, stream_entries};
 use super::log::{read_log, read_record};
 use super::record_blocks::{PREFIXES, write_records};
 use super::schema::{
-    BLOCK_TABLES, FORMAT_4_TABLES, FORMAT_VERSION, RECORD_TABLE, SEQUENCE_BITS, decode_record, decode_record_row,
+    BLOCK_FORMAT, BLOCK_TABLES, FORMAT_4_TABLES, RECORD_TABLE, SEQUENCE_BITS, decode_record, decode_record_row,
     encode_identity, get_namespace, open_read_only, read_salt,
 };
 use super::transaction::{apply_writes, dismiss_refusals, insert_spelling};
 
 /// The most rows that a conversion has in memory.
 const CHUNK_ROW_COUNT: usize = 512;
-
-/// A conversion that has freed more pages returns them to the filesystem.
-const MAX_FREE_PAGES: u32 = 1024;
 
 /// A write in the lift log, with trustline records `T` and lift records `L`. The variants without content never occur.
 #[derive(Deserialize)]
@@ -68,7 +65,7 @@ pub(super) fn migrate_database(
     format_version: i32,
     log_bytes: &[u8],
 ) -> Result<(), StoreError> {
-    connection.execute_batch(&format!("{RECORD_TABLE} {BLOCK_TABLES} PRAGMA user_version = {FORMAT_VERSION}"))?;
+    connection.execute_batch(&format!("{RECORD_TABLE} {BLOCK_TABLES} PRAGMA user_version = {BLOCK_FORMAT}"))?;
     migrate_to_blocks(connection)?;
     if format_version < 4 {
         migrate_tables(connection)?;
@@ -76,16 +73,6 @@ pub(super) fn migrate_database(
         add_outbox_checksums(connection)?;
     }
     migrate_records(connection, format_version, log_bytes)
-}
-
-/// Shrinks the file of a converted database. That needs room for two more copies, and the node works without it.
-pub(super) fn release_free_pages(connection: &Connection) -> Result<(), StoreError> {
-    if connection.pragma_query_value(None, "freelist_count", |row| row.get::<_, u32>(0))? > MAX_FREE_PAGES
-        && let Err(error) = connection.execute_batch("VACUUM; PRAGMA wal_checkpoint(PASSIVE)")
-    {
-        tracing::warn!("the converted ledger keeps its free pages for later entries: {error}");
-    }
-    Ok(())
 }
 
 /// Moves the entries, and the records that format 8 keeps in blocks, from their rows.

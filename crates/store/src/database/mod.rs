@@ -12,6 +12,7 @@ mod locator;
 mod log;
 mod migration;
 mod packed_entry;
+mod page_checksums;
 mod paths;
 mod reader;
 mod record_blocks;
@@ -40,7 +41,7 @@ pub use writer::{Store, create_new_ledger, lock_directory};
 pub enum StoreError {
     /// SQLite reported an error.
     #[error("ledger database: {0}")]
-    Database(#[from] rusqlite::Error),
+    Database(#[source] rusqlite::Error),
     /// A file operation failed.
     #[error("ledger file: {0}")]
     Io(#[from] std::io::Error),
@@ -82,4 +83,16 @@ pub enum StoreError {
     /// A row is missing or cannot be decoded.
     #[error("the ledger is corrupt: {0}")]
     Corrupt(String),
+    /// A page fails its checksum, or is not one of a database.
+    #[error(
+        "the ledger is corrupt: a page is damaged ({0}). Move the files {LEDGER_FILE_NAME}* elsewhere and start the node, \
+         which then recovers from its partners, or restore a backup"
+    )]
+    DamagedPage(#[source] rusqlite::Error),
+}
+
+impl From<rusqlite::Error> for StoreError {
+    fn from(error: rusqlite::Error) -> Self {
+        if sinbrook_sqlite::checksums::is_damage(&error) { Self::DamagedPage(error) } else { Self::Database(error) }
+    }
 }

@@ -28,7 +28,7 @@ use super::entry_blocks::{self, BlockCache};
 use super::log::{Overlay, open_log, sync_log};
 use super::record_blocks;
 use super::schema::{
-    self, FORMAT_VERSION, MAX_SEQUENCE, RECORD_FORMAT, RESTORED_MODE_KEY, Salt, decode_record, decode_record_row,
+    self, BLOCK_FORMAT, MAX_SEQUENCE, RECORD_FORMAT, RESTORED_MODE_KEY, Salt, decode_record, decode_record_row,
     get_entry_key, get_namespace, open_read_only,
 };
 use super::wal::Wal;
@@ -65,7 +65,7 @@ pub struct Reader {
 impl Reader {
     /// Opens the ledger in `data_directory`.
     pub fn open(data_directory: &Path) -> Result<Self, StoreError> {
-        Self::open_format(data_directory, FORMAT_VERSION)
+        Self::open_format(data_directory, BLOCK_FORMAT)
     }
 
     /// Does the same for a caller that reads only settings, which need no conversion.
@@ -85,7 +85,7 @@ impl Reader {
             data_directory: data_directory.into(),
             synced_state: Cell::new(None),
             block_cache: RefCell::default(),
-            is_converted: format_version == FORMAT_VERSION,
+            is_converted: format_version >= BLOCK_FORMAT,
         })
     }
 

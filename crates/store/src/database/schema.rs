@@ -9,15 +9,21 @@ use sinbrook_protocol::ledger::{Document, DocumentKind, Side};
 use sinbrook_protocol::recovery::RESTORE_KEY;
 use sinbrook_protocol::storage::Record;
 use sinbrook_protocol::{LinkId, Time, wire};
+use sinbrook_sqlite::checksums::{SMALL_PAGE_BYTES, has_reserved_bytes};
 use sinbrook_sqlite::row_store::TABLE as ROW_TABLE;
 
 use super::StoreError;
+use super::page_checksums::open_ledger;
 
 /// The name of the database in a data directory. The names of its auxiliary files start with it.
 pub const LEDGER_FILE_NAME: &str = "ledger.sqlite";
 
 /// The format that this release writes. It covers the tables, the lift log and the encoding of their records.
-pub const FORMAT_VERSION: i32 = 8;
+pub const FORMAT_VERSION: i32 = 9;
+
+/// The first format with the current tables. It lacks only the [checksums of pages](super::page_checksums), and a node
+/// that has no room to add them runs with it.
+pub(super) const BLOCK_FORMAT: i32 = 8;
 
 /// The first format with the table `records`, which has the settings.
 pub(super) const RECORD_FORMAT: i32 = 6;
@@ -26,7 +32,7 @@ pub(super) const RECORD_FORMAT: i32 = 6;
 const APPLICATION_ID: i32 = 0x5369_6e62;
 
 /// Small pages make a commit of three or four pages cover one or two filesystem blocks.
-pub(super) const PAGE_BYTES: u32 = 1024;
+pub(super) const PAGE_BYTES: u32 = SMALL_PAGE_BYTES as u32;
 
 /// The low bits of an entry key, which hold the sequence number. The others hold the link.
 pub(crate) const SEQUENCE_BITS: u32 = 40;
@@ -77,7 +83,7 @@ pub(super) fn open_read_only(data_directory: &Path) -> Result<(Connection, i32),
         return Err(StoreError::Missing(path));
     }
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    let connection = Connection::open_with_flags(&path, flags)?;
+    let connection = open_ledger(data_directory, flags)?;
     connection.execute_batch("PRAGMA cache_size = -128")?;
     disable_replanning(&connection)?;
     if is_empty(&connection)? {
@@ -112,10 +118,11 @@ pub(super) fn is_marked_as_new(connection: &Connection) -> rusqlite::Result<bool
 
 /// Creates the tables within the caller's transaction. A node whose ledger `is_lost` starts in restored mode.
 pub(super) fn create_tables(connection: &Connection, is_lost: bool) -> rusqlite::Result<()> {
+    let format_version = if has_reserved_bytes(connection) { FORMAT_VERSION } else { BLOCK_FORMAT };
     connection.execute_batch(&format!(
         "{TABLES} {ROW_TABLE} {FORMAT_4_TABLES} {RECORD_TABLE} {BLOCK_TABLES}
          INSERT INTO records SELECT '{RESTORE_KEY}', 0, x'' WHERE {is_lost};
-         PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {FORMAT_VERSION};"
+         PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {format_version};"
     ))
 }
 

@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
-use rusqlite::Connection;
-use rusqlite::config::DbConfig;
+use rusqlite::{Connection, OpenFlags};
 use sinbrook_platform::files::create_private_file;
 use sinbrook_protocol::recovery::LOCATOR_KEY;
 use sinbrook_protocol::storage::{StorageReader, StoredState, Write, WriteBatch};
@@ -13,11 +12,12 @@ use tempfile::NamedTempFile;
 
 use super::crash_recovery::recover_database;
 use super::log::{Log, read_log};
+use super::page_checksums::{open_database, open_ledger, reserve_checksums};
 use super::paths::{check_link, sync_database_directory};
 use super::schema::{self, FORMAT_VERSION, LEDGER_FILE_NAME};
 use super::transaction::{apply_writes, run_transaction};
 use super::wal::Wal;
-use super::{Reader, StoreError, decisions, legacy, locator, migration};
+use super::{Reader, StoreError, decisions, legacy, locator};
 
 /// With `synchronous = NORMAL`, SQLite syncs around checkpoints, and [`Wal::sync`] adds the sync per commit that `FULL` would make.
 /// Without `fullfsync`, a sync on macOS stops at the disk's cache. The automatic checkpoint
@@ -70,21 +70,23 @@ impl Store {
         let path = data_directory.join(LEDGER_FILE_NAME);
         check_link(data_directory)?;
         Wal::rewrite(data_directory)?;
-        let connection = open_private_database(&path)?;
-        // The WAL then exists in every copy of the files, so an older copy never meets a newer WAL.
-        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
-        schema::disable_replanning(&connection)?;
-        let is_new = schema::is_empty(&connection)?;
-        let format_version = if is_new { FORMAT_VERSION } else { schema::read_format(&connection, &path)? };
-        connection.pragma_update(None, "page_size", schema::PAGE_BYTES)?;
-        connection.execute_batch(SETTINGS)?;
-        if is_new {
+        // SQLite gives its auxiliary files the permissions of the database.
+        create_private_file(&path)?;
+        let mut connection = open_writer(data_directory)?;
+        if schema::is_empty(&connection)? {
             let is_lost = !schema::is_marked_as_new(&connection)? && !legacy::has_peer_list(data_directory);
             run_transaction(&connection, || Ok(schema::create_tables(&connection, is_lost)?))?;
         }
+        let format_version = schema::read_format(&connection, &path)?;
         let salt = recover_database(&connection, format_version, &read_log(data_directory)?, Some(data_directory))?;
         if format_version < FORMAT_VERSION {
-            migration::release_free_pages(&connection)?;
+            if let Err(error) = reserve_checksums(connection) {
+                tracing::warn!("the ledger has no page checksums until a start has room for two copies of it: {error}");
+            }
+            connection = open_writer(data_directory)?;
+            if let Err(error) = connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)") {
+                tracing::warn!("the converted ledger stays in its WAL until the next checkpoint: {error}");
+            }
         }
         let wal = Wal::open_preallocated(data_directory)?;
         // A killed process may have left a commit unsynced, and the node is about to rely on it.
@@ -199,16 +201,21 @@ impl Drop for Store {
 /// sync the directory.
 pub fn create_new_ledger(data_directory: &Path) -> Result<(), StoreError> {
     let file = NamedTempFile::new_in(data_directory)?;
-    schema::mark_as_new(&Connection::open(file.path())?)?;
+    schema::mark_as_new(&open_database(file.path(), OpenFlags::default())?)?;
     file.as_file().sync_all()?;
     Ok(file.persist(data_directory.join(LEDGER_FILE_NAME)).map(drop).map_err(|error| error.error)?)
 }
 
-/// Opens a database, which it creates so that only its owner can read it.
-pub(crate) fn open_private_database(path: &Path) -> Result<Connection, StoreError> {
-    // SQLite gives its auxiliary files the permissions of the database.
-    create_private_file(path)?;
-    Ok(Connection::open(path)?)
+/// Returns a connection with [`SETTINGS`] to the ledger in `data_directory`, which is empty or has a known format.
+fn open_writer(data_directory: &Path) -> Result<Connection, StoreError> {
+    let connection = open_ledger(data_directory, OpenFlags::default())?;
+    schema::disable_replanning(&connection)?;
+    if !schema::is_empty(&connection)? {
+        schema::read_format(&connection, &data_directory.join(LEDGER_FILE_NAME))?;
+    }
+    connection.pragma_update(None, "page_size", schema::PAGE_BYTES)?;
+    connection.execute_batch(SETTINGS)?;
+    Ok(connection)
 }
 
 /// Takes the exclusive lock on `data_directory`, which lasts until the returned file is closed.

@@ -67,7 +67,7 @@ fn check_log(archive: &dyn StorageReader, log: &[StoredEntry]) {
 }
 
 fn open_database(directory: &Path) -> Connection {
-    Connection::open(directory.join(LEDGER_FILE_NAME)).unwrap()
+    page_checksums::open_ledger(directory, rusqlite::OpenFlags::default()).unwrap()
 }
 
 fn measure_table(directory: &Path, table: &str) -> i64 {
@@ -164,7 +164,7 @@ fn each_changed_byte_of_a_block_is_detected() {
 
 /// Writes a ledger of format 7 with `log`.
 fn write_format_7(directory: &Path, log: &[StoredEntry]) {
-    drop(Store::open(directory).unwrap());
+    create_format_8(directory);
     let connection = open_database(directory);
     let sql = "BEGIN; DROP TABLE entry_blocks; DROP TABLE record_blocks; PRAGMA user_version = 7;
                CREATE TABLE entries (key INTEGER PRIMARY KEY, record BLOB NOT NULL)";

@@ -296,11 +296,18 @@ fn second_writer_is_refused() {
     assert!(matches!(Store::open(directory.path()), Err(StoreError::InUse(_))));
 }
 
+/// Creates a ledger whose pages have no checksums.
+fn create_format_8(directory: &std::path::Path) {
+    let connection = rusqlite::Connection::open(directory.join(LEDGER_FILE_NAME)).unwrap();
+    connection.execute_batch("PRAGMA page_size = 1024; PRAGMA journal_mode = WAL").unwrap();
+    schema::create_tables(&connection, false).unwrap();
+}
+
 #[test]
 fn newer_format_and_foreign_database_are_refused() {
     let directory = tempdir().unwrap();
     drop(Store::open(directory.path()).unwrap());
-    let connection = rusqlite::Connection::open(directory.path().join(LEDGER_FILE_NAME)).unwrap();
+    let connection = page_checksums::open_ledger(directory.path(), rusqlite::OpenFlags::default()).unwrap();
     connection.pragma_update(None, "user_version", FORMAT_VERSION + 1).unwrap();
     assert!(matches!(Store::open(directory.path()), Err(StoreError::NewerFormat(_))));
     assert!(matches!(Reader::open(directory.path()), Err(StoreError::NewerFormat(_))));
