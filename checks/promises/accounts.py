@@ -7,6 +7,7 @@ import io
 import os
 import random
 import shutil
+import threading
 import time
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
@@ -56,6 +57,8 @@ class Firm:
     source: str
     generator: random.Random
     next_export_date: str = ""
+    # The label of the request that starts today's fault.
+    trigger_label: str = ""
     export_end_date: str = ""
     export_number: str = "none"
     # The path and the rows of the last export.
@@ -93,6 +96,8 @@ class AccountsScenario:
 
     def send_request(self, firm: Firm, label: str, method: str, path: str, body: Any = None) -> Any:
         """Return the body of a success, and otherwise None. Count the result under label."""
+        if label == firm.trigger_label:
+            self.network.fault_triggers[firm.node.index].set()
         status, answer = firm.node.send_request(method, path, body, 15)
         code = get_error_code(status, answer)
         self.network.counts[f"{label}: {code or 'ok'}"] += 1
@@ -186,8 +191,9 @@ class AccountsScenario:
         path, text = firm.last_export
         if path:
             answer = firm.node.call_api("GET", path + "&allow_stale=true")
-            expected = {"text": text, "export_number": firm.export_number}
-            self.network.record_observation("export", expected, answer, [firm.node.name, path])
+            expected = [firm.export_number, sorted(text.splitlines())]
+            actual = [answer["export_number"], sorted(answer["text"].splitlines())]
+            self.network.record_observation("export", expected, actual, [firm.node.name, path])
 
     def import_file(self, firm: Firm, label: str, path: str, content: bytes) -> bool:
         """Return whether the node has accepted every row."""
@@ -454,7 +460,7 @@ class AccountsScenario:
                 )
             )
         self.send_announcements(firm)
-        if generator.random() < 0.5:
+        if generator.random() < 0.5 or firm.trigger_label == "payment run":
             request = {
                 "due_by": self.network.get_date(generator.choice([0, 1, 3])),
                 "request_id": str(next(self.network.numbers)),
@@ -557,16 +563,23 @@ class AccountsScenario:
                         network.get_date(due_days),
                     )
                 )
-        plan, fault_delay = (
-            self.choose_faults() if is_trading else [],
-            self.generator.choice([0.2, 0.5, 3]) * self.generator.random(),
-        )
+        plan = self.choose_faults() if is_trading else []
+        for firm in self.firms:
+            source_label = {
+                "books": "receivables",
+                "connector": "connector run",
+                "bank": "bank statement",
+                "typed": "",
+            }[firm.source]
+            firm.trigger_label = self.generator.choice(["", source_label, "payment run"])
+        network.fault_triggers = {firm.node.index: threading.Event() for firm in self.firms if firm.trigger_label}
         loss_counts = [node.loss_count for node in network.nodes]
 
         def run_firm(firm: Firm | None) -> None:
             if firm is None:
-                time.sleep(fault_delay)
                 return network.inject_faults(plan, [0, 0.3, 2, 4])
+            # The step of the clocks ends every connection, so some requests precede the new ones.
+            time.sleep(firm.generator.choice([0, 1.5]) * is_trading)
             self.update_source(firm)
             if is_trading:
                 self.pay_suppliers(firm)

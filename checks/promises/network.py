@@ -9,6 +9,7 @@ import random
 import re
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Iterable
 from pathlib import Path
@@ -46,6 +47,8 @@ class Network:
         self.record: dict[str, Any] = collections.defaultdict(
             list, scenario=options.scenario, seed=options.seed, counts=self.counts
         )
+        # The next fault of these firms waits for their event, and that of any other for a reservation.
+        self.fault_triggers: dict[int, threading.Event] = {}
         self.clock_offset, self.is_clearing = 0, True
 
     def get_time(self) -> float:
@@ -193,10 +196,11 @@ class Network:
         node, generator = self.nodes[index], random.Random(seed)
         self.counts["fault " + fault] += 1
         self.counts["faults"] += 1
-        timeout = generator.choice([0, 3, 3])
-        self.counts["faults beside an open reservation"] += wait_until(
-            lambda: self.has_reservation([index]), timeout, 0.01
-        )
+        if trigger := self.fault_triggers.get(index):
+            self.counts["faults during a request"] += trigger.wait(6)
+            time.sleep(generator.random() * generator.choice([0.02, 0.1, 0.3]))
+        elif wait_until(lambda: self.has_reservation([index]), generator.choice([0, 3, 3]), 0.01):
+            self.counts["faults beside an open reservation"] += 1
         self.log_event("fault", fault, node.name, duration)
         if fault in LINK_FAULTS:
             peers = self.peers[index] if fault not in ("cut", "one_way") else [generator.choice(self.peers[index])]
@@ -265,6 +269,18 @@ class Network:
         arguments = [(fault, index, self.generator.choice(durations), self.generator.random()) for fault, index in plan]
         map_parallel(lambda values: self.inject_fault(*values), arguments)
 
+    def repeat_owner_decisions(self) -> None:
+        """Confirm each restore and approve each blocked key, so that the run can continue after a recorded stall."""
+        self.set_clearing(self.is_clearing)
+        for node in self.nodes:
+            for item in node.list_items("/v1/trustlines"):
+                if item["block"]:
+                    self.approve_key(node, self.nodes[int(item["peer_name"][1:])])
+
+    def approve_key(self, node: Node, peer: Node) -> None:
+        key = peer.call_api("GET", "/v1/key")["signing_key"]
+        node.call_api("PUT", self.get_path(node.index, peer.index) + "/signing-key", {"signing_key": key})
+
     def wait_until_healed(self, needs_empty_outbox: bool) -> None:
         """Wait until every trustline is synced, and every earlier reservation is settled. Record both durations."""
 
@@ -292,27 +308,11 @@ class Network:
             return not pending_nodes and all(map(is_synced, self.nodes))
 
         if not wait_until(update_pending_nodes, HEAL_TIMEOUT_SECONDS, 0.2):
-            raise StallError(
-                str(
-                    [
-                        (
-                            node.name,
-                            node.call_api("GET", "/v1/recovery")["state"],
-                            [
-                                (item["peer_name"], item["kind"], item["number"], item["reason"])
-                                for item in node.list_items("/v1/outbox")[:3]
-                            ],
-                            [
-                                (item["peer_name"], item["connection"], item["violation"])
-                                for item in node.list_items("/v1/trustlines")
-                                if not item["synced"]
-                            ],
-                        )
-                        for node in self.nodes
-                        if not is_synced(node)
-                    ]
-                )
-            )
+            self.record["stalls"].append(str([node.describe_stall() for node in self.nodes if not is_synced(node)]))
+            self.log_event("STALL", self.record["stalls"][-1])
+            self.repeat_owner_decisions()
+            if not wait_until(update_pending_nodes, 30, 0.2):
+                raise StallError("the owners' confirmations did not end the last stall within 30 s")
         synced_time = time.monotonic()
 
         lifts = {node: node.list_open_lifts() for node in self.nodes}

@@ -174,6 +174,18 @@ class Node:
             if not (cursor := page["next_cursor"]):
                 return items
 
+    def describe_stall(self) -> str:
+        outbox = [
+            (item["peer_name"], item["kind"], item["number"], item["reason"])
+            for item in self.list_items("/v1/outbox")[:3]
+        ]
+        links = [
+            (item["peer_name"], item["connection"]["cause"], item["violation"])
+            for item in self.list_items("/v1/trustlines")
+            if not item["synced"]
+        ]
+        return f"{self.name} is {self.call_api('GET', '/v1/recovery')['state']}, outbox {outbox}, unsynced {links}"
+
     def list_open_lifts(self) -> set[str]:
         return {item["lift_id"] for item in self.list_items("/v1/reservations")}
 

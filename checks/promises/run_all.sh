@@ -10,7 +10,7 @@ script_directory=$(dirname "$0")
 mkdir -p "$output_directory"
 echo "Records and logs are in $output_directory"
 
-trap 'jobs -p | xargs -r kill' EXIT
+trap 'jobs -pr | xargs -r kill' INT TERM
 records=()
 for scenario in trade trade accounts accounts hosted large; do
   index=${#records[@]}

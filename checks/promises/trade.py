@@ -269,11 +269,8 @@ class TradeScenario:
         self.post_backlog()
         wait_until(lambda: network.has_reservation([node.index]), 5, 0.01)
         node.replace_key()
-        key = node.call_api("GET", "/v1/key")["signing_key"]
         for peer in network.peers[node.index]:
-            network.nodes[peer].call_api(
-                "PUT", network.get_path(peer, node.index) + "/signing-key", {"signing_key": key}
-            )
+            network.approve_key(network.nodes[peer], node)
         self.wait_until_healed()
 
     def run_scenario(self) -> None:
