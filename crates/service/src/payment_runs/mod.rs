@@ -160,13 +160,13 @@ impl Service {
             let message = format!("execution_date {execution_date} is not in the next {MAX_EXECUTION_DAYS} days");
             return Err(ServiceError::invalid(message));
         }
-        let payer = self.get_bank_details().bank_details.ok_or_else(|| {
-            ServiceError::invalid("this firm has no bank details yet; an owner must enter the account that pays")
-        })?;
         if self.engine.read_uncommitted(Node::is_restored).await {
             let message = "this node was restored, and may lack earlier runs and approvals until that is confirmed";
             return Err(ServiceError::new(ErrorCode::CatchingUp, message));
         }
+        let payer = self.get_bank_details().bank_details.ok_or_else(|| {
+            ServiceError::invalid("this firm has no bank details yet; an owner must enter the account that pays")
+        })?;
         let summary = RunSummary {
             id: format_run_id(u64::from_le_bytes(generate_random_bytes())),
             state: RunState::Incomplete,

@@ -324,6 +324,16 @@ fn finishes_an_interrupted_run_once_its_suppliers_have_answered() {
 }
 
 #[test]
+fn run_on_a_lost_ledger_reports_the_restore_instead_of_missing_bank_details() {
+    let (bakery, mill, _) = &mut launch_firms(TestNode::create("Bakery"));
+    mill.stop(Signal::KILL);
+    bakery.stop(Signal::KILL);
+    take_ledger(bakery);
+    bakery.start();
+    assert_eq!(get_error(post_run(bakery).map(drop)), (503, "catching_up".into()));
+}
+
+#[test]
 fn refuses_an_execution_date_after_which_the_money_arrives_too_late() {
     let (bakery, ..) = &launch_firms(TestNode::create("Bakery"));
     let request = json!({"due_by": format_day(0), "execution_date": format_day(5)});
