@@ -9,12 +9,15 @@ import random
 import shutil
 import threading
 import time
+from collections.abc import Callable
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
 from xml.etree import ElementTree
 
 from common import (
+    HEAL_TIMEOUT_SECONDS,
+    StallError,
     format_amount,
     get_error_code,
     map_parallel,
@@ -81,6 +84,11 @@ def format_table(header: str, rows: list[list[str]]) -> bytes:
 def format_iban(index: int) -> str:
     account = f"37040044{index + 1:010d}"
     return f"DE{98 - int(account + '131400') % 97:02d}{account}"
+
+
+def repeat_until_accepted(send_request: Callable[[], bool], description: str) -> None:
+    if not wait_until(send_request, HEAL_TIMEOUT_SECONDS, 1):
+        raise StallError(f"{description} was not accepted within {HEAL_TIMEOUT_SECONDS} s")
 
 
 class AccountsScenario:
@@ -468,6 +476,17 @@ class AccountsScenario:
             wait_until(lambda: self.send_request(firm, "payment run", "POST", "/v1/payment-runs", request), 6, 1)
             self.send_payment_files(firm)
 
+    def report_credit(self, credit: Credit) -> bool:
+        if credit.route != "debtor's debit":
+            return self.post_credit(credit)
+        content = self.format_bank_rows(credit.debtor, [credit])
+        return self.import_file(self.firms[credit.debtor], "debit", "/v1/bank-statements", content)
+
+    def export_all_set_offs(self) -> bool:
+        firms = [firm for firm in self.firms if firm.source == "books"]
+        map_parallel(self.export_set_offs, firms)
+        return all(firm.next_export_date == self.network.get_date() for firm in firms)
+
     def report_unannounced_credit(self) -> None:
         """Pay or credit a part of an invoice that the node shows as neither set off nor provisional, and report it before lifts resume."""
         network, (creditor, debtor) = self.network, self.generator.choice(self.edges)
@@ -501,14 +520,7 @@ class AccountsScenario:
                     {number: cents // self.generator.choice([1, 2, 5])},
                 )
                 network.log_event("report", credit, "after entry", entry_count)
-                if credit.route == "debtor's debit":
-                    is_reported = self.import_file(
-                        self.firms[debtor], "debit", "/v1/bank-statements", self.format_bank_rows(debtor, [credit])
-                    )
-                else:
-                    is_reported = self.post_credit(credit)
-                if not is_reported:
-                    self.credits.remove(credit)
+                repeat_until_accepted(lambda: self.report_credit(credit), "the report of " + credit.reference)
                 network.wait_until_healed(True)
         node.call_api("PUT", "/v1/clearing", {"enabled": True})
 
@@ -640,10 +652,8 @@ class AccountsScenario:
                 for firm in self.firms if day_index in (0, 7) else []:
                     self.send_request(firm, "payment run", "POST", "/v1/payment-runs", {"due_by": network.get_date(30)})
                     self.send_payment_files(firm)
-            for firm in self.firms:
-                if firm.source == "books":
-                    self.export_set_offs(firm)
-                self.book_connector_files(firm)
+                map_parallel(self.book_connector_files, self.firms)
+            repeat_until_accepted(self.export_all_set_offs, "the last export")
             network.record_final_state()
             query = f"format=csv&from={first_date}&to={network.get_date(-1)}"
             self.record["notice_files"] = [

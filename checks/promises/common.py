@@ -38,5 +38,5 @@ def wait_until(predicate: Callable[[], Any], timeout: float, interval: float = 0
 def get_error_code(status: int, body: Any) -> str:
     """Return "" for a success, and "unknown" if the request may or may not have had an effect."""
     if isinstance(body, dict) and isinstance(body.get("error"), dict):
-        return "unknown" if body["error"]["code"] == "internal" or status in (502, 504) else body["error"]["code"]
+        return "unknown" if body["error"]["code"] in ("internal", "unavailable") else body["error"]["code"]
     return "" if 200 <= status < 300 else "unknown"

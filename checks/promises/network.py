@@ -49,7 +49,7 @@ class Network:
         )
         # The next fault of these firms waits for their event, and that of any other for a reservation.
         self.fault_triggers: dict[int, threading.Event] = {}
-        self.clock_offset, self.is_clearing = 0, True
+        self.clock_offset, self.is_clearing, self.is_stopped = 0, True, False
 
     def get_time(self) -> float:
         return round(time.monotonic() - self.start_time, 3)
@@ -79,6 +79,7 @@ class Network:
             raise RuntimeError(f"host {arguments}: exit status {result.returncode}: {result.stderr}")
 
     def start_host(self) -> None:
+        assert not self.is_stopped
         with open(self.directory + "/host.log", "a") as log_file:
             self.host_process = subprocess.Popen(
                 [self.program, "host", "run", "--host-directory", self.directory + "/host"],
@@ -120,6 +121,7 @@ class Network:
             node.phrase = node.call_api("POST", "/v1/recovery/phrase")["recovery_phrase"]
 
     def stop_nodes(self) -> None:
+        self.is_stopped = True
         for node in self.nodes:
             node.stop_process()
         if self.host_process:
@@ -331,22 +333,21 @@ class Network:
         )
         self.log_event("healed", self.record["heals"][-1])
 
+    def is_all_final(self) -> bool:
+        return all(item["provisional"] == "0.00" for node in self.nodes for item in node.list_items("/v1/trustlines"))
+
     def record_final_state(self) -> None:
         """Stop clearing, pass a cut-off, and read the logs and reports of both ends of each trustline."""
         self.set_clearing(False)
         self.wait_until_healed(True)
         for _ in range(0 if self.hosted_count else 2):
             wait_until(lambda: not self.has_reservation(range(self.firm_count)), 60)
+            wait_until(self.is_all_final, 2, 0.5)
             self.advance_clocks(6 * 3600)
             self.advance_clocks(5 * 3600)
             self.wait_until_healed(True)
-            wait_until(
-                lambda: all(
-                    item["provisional"] == "0.00" for node in self.nodes for item in node.list_items("/v1/trustlines")
-                ),
-                10,
-                0.5,
-            )
+        if not self.hosted_count and not wait_until(self.is_all_final, HEAL_TIMEOUT_SECONDS, 0.5):
+            raise StallError(f"an amount is provisional {HEAL_TIMEOUT_SECONDS} s after its cut-off")
 
         def list_heads() -> list[list[tuple[str, str]]]:
             return [

@@ -88,6 +88,7 @@ class Node:
         self.start_process()
 
     def start_process(self) -> None:
+        assert not self.network.is_stopped
         self.read_token()
         environment = {
             **self.environment,
@@ -173,6 +174,11 @@ class Node:
             items += page["items"]
             if not (cursor := page["next_cursor"]):
                 return items
+
+    def store_record(self) -> bool:
+        """Return whether two holders have everything. The request times out before the node would answer without that."""
+        status, recovery = self.send_request("POST", "/v1/recovery/store", timeout=30)
+        return status == 200 and sum(holder["current"] for holder in recovery["holders"]) >= 2
 
     def describe_stall(self) -> str:
         outbox = [

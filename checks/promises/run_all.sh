@@ -16,7 +16,7 @@ for scenario in trade trade accounts accounts hosted large; do
   index=${#records[@]}
   directory=$output_directory/$scenario-$((first_seed + index))
   python3 "$script_directory/run_scenario.py" "$program" "$scenario" $((first_seed + index)) "$directory" \
-    --base-port $((base_port + 300 * index)) --duration "${DURATION:-400}" >"$directory.log" 2>&1 &
+    --base-port $((base_port + 300 * index)) --duration "${DURATION:-360}" >"$directory.log" 2>&1 &
   records+=("$directory.json")
 done
 wait

@@ -7,21 +7,28 @@ import os
 import shutil
 import signal
 import traceback
-from typing import Any
+from pathlib import Path
+from typing import NoReturn
 
 from accounts import AccountsScenario
 from common import (
     StallError,
 )
+from network import Network
 from trade import TradeScenario
 
 
-class DeadlineError(BaseException):
-    """The run exceeded its share of the time limit."""
-
-
-def raise_deadline_error(*_: Any) -> None:
-    raise DeadlineError
+def end_run(network: Network, keeps_directory: bool) -> NoReturn:
+    """Stop the nodes, write the record and exit, without waiting for other threads."""
+    signal.alarm(0)
+    network.stop_nodes()
+    network.record_log_messages()
+    network.log_event("ended", network.record["stalls"], *network.record["errors"])
+    Path(network.directory + ".json").write_text(json.dumps(network.record))
+    network.stop_nodes()
+    if not (keeps_directory or network.record["stalls"] or network.record["errors"]):
+        shutil.rmtree(network.directory, ignore_errors=True)
+    os._exit(0)
 
 
 def main() -> None:
@@ -32,33 +39,28 @@ def main() -> None:
     parser.add_argument("directory", type=os.path.abspath)
     parser.add_argument("--base-port", type=int, default=20000)
     parser.add_argument(
-        "--duration", type=float, default=420, help="seconds of faults; the run ends at most 240 s later"
+        "--duration", type=float, default=360, help="seconds of faults; the run ends at most 240 s later"
     )
     parser.add_argument("--keep", action="store_true")
     options = parser.parse_args()
     os.makedirs(options.directory)
     scenario = AccountsScenario(options) if options.scenario == "accounts" else TradeScenario(options)
     network = scenario.network
+
+    def handle_signal(signal_number: int, _frame: object) -> None:
+        network.record["errors"].append(f"signal {signal_number} ended the scenario after {network.get_time()} s")
+        end_run(network, True)
+
     for signal_number in (signal.SIGALRM, signal.SIGTERM):
-        signal.signal(signal_number, raise_deadline_error)
+        signal.signal(signal_number, handle_signal)
     signal.alarm(int(options.duration) + 240)
     try:
         scenario.run_scenario()
     except StallError as error:
         network.record["stalls"].append(str(error))
-    except (Exception, DeadlineError):  # noqa: BLE001 (the record reports it)
+    except Exception:  # noqa: BLE001 (the record reports it)
         network.record["errors"].append(traceback.format_exc())
-    finally:
-        signal.alarm(0)
-        network.stop_nodes()
-    network.record_log_messages()
-    network.log_event("ended", network.record["stalls"], *network.record["errors"])
-    with open(options.directory + ".json", "w") as file:
-        json.dump(network.record, file)
-    if not (options.keep or network.record["stalls"] or network.record["errors"]):
-        shutil.rmtree(options.directory, ignore_errors=True)
-    network.stop_nodes()
-    os._exit(0)
+    end_run(network, options.keep)
 
 
 if __name__ == "__main__":

@@ -1,12 +1,21 @@
 """Typed documents under faults: P1 to P5, restores, the cut-off, recovery from partners, and hosted firms."""
 
 import random
+import signal
 import threading
 import time
 from typing import Any
 
 from circulation import compute_circulation
-from common import format_amount, get_error_code, map_parallel, parse_amount, wait_until
+from common import (
+    HEAL_TIMEOUT_SECONDS,
+    StallError,
+    format_amount,
+    get_error_code,
+    map_parallel,
+    parse_amount,
+    wait_until,
+)
 from network import DISK_FAULTS, LINK_FAULTS, PROCESS_FAULTS, Network
 
 
@@ -167,7 +176,8 @@ class TradeScenario:
         account_code = f"C-{next(network.numbers)}"
         node.call_api("PUT", network.get_path(node.index, peer.index) + "/account-code", {"account_code": account_code})
         node.call_api("PUT", "/v1/clearing", {"enabled": False})
-        node.call_api("POST", "/v1/recovery/store")
+        if not wait_until(node.store_record, HEAL_TIMEOUT_SECONDS, 1):
+            raise StallError(f"no holder stored the record of {node.name} within {HEAL_TIMEOUT_SECONDS} s")
         fault = self.generator.choice(DISK_FAULTS + ["phrase"] * 2)
         network.inject_fault(fault, node.index, 0, self.generator.random())
         time.sleep(self.generator.choice([0, 3]))
@@ -243,12 +253,17 @@ class TradeScenario:
         nodes = [network.nodes[end] for end in self.generator.choice(edges)]
         self.load_event.clear()
         network.set_clearing(False)
-        time.sleep(6)
         network.wait_until_healed(True)
-        for node in nodes:
-            node.call_api("POST", "/v1/recovery/store")
+        time.sleep(3)
         path = network.get_path(nodes[0].index, nodes[1].index)
         expected = nodes[0].call_api("GET", path)["head_hash"]
+        is_stored = all(node.store_record() for node in nodes)
+        # An entry after the records would be lost, as documented, so the round needs a trustline that stays idle.
+        nodes[1].send_signal(signal.SIGSTOP)
+        item = nodes[0].call_api("GET", path)
+        if not is_stored or (item["head_hash"], item["reserved"], item["pending_count"]) != (expected, "0.00", 0):
+            nodes[1].send_signal(signal.SIGCONT)
+            return network.set_clearing(True)
         for node in nodes:
             node.stop_process()
         network.inject_faults(
