@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use sinbrook_formats::calendar::read_wall_clock;
-use sinbrook_protocol::Node;
 use sinbrook_protocol::storage::Record;
+use sinbrook_protocol::{Node, Time};
 use sinbrook_store::config::ConfigError;
 use sinbrook_store::local_settings::LocalSettings;
 use tokio::runtime::Handle;
@@ -44,6 +44,24 @@ impl SettingsWriter {
             self.replace_settings(local_settings);
         }
         Ok(result)
+    }
+
+    /// Applies `change`, which the node derives by itself and would derive again. Each decision of a lost run prevails over
+    /// it, because its stamp only follows that of the value which it replaces. It is skipped while a record is merged.
+    pub(crate) fn apply_derived_change(&mut self, change: impl FnOnce(&mut LocalSettings)) {
+        let old_settings = self.current.borrow().clone();
+        let mut local_settings = LocalSettings::clone(&old_settings);
+        change(&mut local_settings);
+        let records = local_settings.list_changes(&old_settings).into_iter();
+        let records = records.map(|(key, value)| Record { key, stamp: Time::default(), value });
+        let write_records = |node: &mut Node| {
+            let is_merging = node.is_restored() && node.get_recovery_status().is_waiting;
+            records.filter(|_| !is_merging).for_each(|record| node.write_record(record));
+            !is_merging
+        };
+        if Handle::current().block_on(self.engine.write(write_records)) {
+            self.replace_settings(local_settings);
+        }
     }
 
     /// Takes `local_settings` that the ledger has already.

@@ -7,9 +7,11 @@ use std::time::Duration;
 use serde_json::json;
 use sinbrook_engine::event_loop::EngineHandle;
 use sinbrook_engine::settings_store::SettingsStore;
-use sinbrook_protocol::{PublicKey, Time};
+use sinbrook_protocol::ledger::Side;
+use sinbrook_protocol::storage::TrustlineRecord;
+use sinbrook_protocol::{PublicKey, Time, TrustlineId};
 use sinbrook_reports::exports::{LegacyExports, SetOffExports};
-use sinbrook_reports::{Projection, ReportError, Snapshot, Trustline};
+use sinbrook_reports::{LedgerReader, Projection, ReportError, Snapshot, Trustline};
 use sinbrook_store::config::ConfigError;
 use sinbrook_store::database::Reader;
 use sinbrook_store::local_settings::LocalSettings;
@@ -26,6 +28,7 @@ const BURST_LIFT_COUNT: u64 = 10;
 /// The books of a running node.
 pub struct ReportDatabase {
     projection: Projection,
+    own_key: PublicKey,
     data_directory: Box<Path>,
     engine: EngineHandle,
     local_settings: Arc<SettingsStore>,
@@ -45,6 +48,7 @@ impl ReportDatabase {
         let projection = Projection::new(data_directory, own_key);
         let books = Arc::new(Self {
             projection,
+            own_key,
             data_directory: data_directory.into(),
             engine,
             local_settings,
@@ -78,10 +82,13 @@ impl ReportDatabase {
     fn catch_up(&self, ledger: &Reader) -> Result<Snapshot, ReportError> {
         let local_settings = self.local_settings.get();
         let write_offs = local_settings.write_offs.iter().map(|(id, write_off)| (*id, write_off.written_off_at));
-        let blocks = local_settings.peer_keys.iter().filter_map(|(id, keys)| {
-            let block =
-                keys.block.as_ref().filter(|block| keys.approved_key.is_none_or(|key| key == block.signing_key));
-            Some((*id, block?.blocked_at))
+        let has_blocks = local_settings.peer_keys.values().any(|keys| keys.block.is_some());
+        let records = if has_blocks { LedgerReader::read_trustlines(ledger)? } else { Vec::new() };
+        let blocks = records.into_iter().filter_map(|TrustlineRecord { peer_key, state, .. }| {
+            let id = TrustlineId::from_keys(self.own_key, peer_key);
+            let keys = local_settings.peer_keys.get(&id)?;
+            let key = keys.get_policy().get_signing_key(&state, Side::from_keys(peer_key, self.own_key), peer_key);
+            Some((id, keys.block.as_ref().filter(|block| block.signing_key == key)?.blocked_at))
         });
         let departures = blocks.chain(write_offs).map(|(id, time)| (id, Time(time.as_microsecond())));
         self.projection.catch_up(ledger, &departures.collect())

@@ -56,8 +56,8 @@ impl EngineHandle {
     }
 
     /// Runs `change`, which adds no trustline, and returns once it is durable.
-    pub(crate) async fn write(&self, change: impl FnOnce(&mut Node) + Send + 'static) {
-        self.call_before_barrier(false, |engine| change(&mut engine.node)).await;
+    pub(crate) async fn write<T: Send + 'static>(&self, change: impl FnOnce(&mut Node) -> T + Send + 'static) -> T {
+        self.call_before_barrier(false, |engine| change(&mut engine.node)).await
     }
 
     /// Stores `record` no later than any change that is requested after this call, and before the next read returns.

@@ -12,6 +12,7 @@ use sinbrook_store::local_settings::{LocalSettings, PeerKeys};
 
 use super::endpoint::Endpoint;
 use super::messages::{Peer, Stream};
+use crate::settings_store::SettingsWriter;
 
 const REVOCATION_NOTE: &str = "the key has signed its own replacement";
 
@@ -22,14 +23,20 @@ impl Endpoint {
         id: TrustlineId,
         change: impl FnOnce(&mut PeerKeys) -> T + Send + 'static,
     ) -> Result<T, ConfigError> {
+        let change_settings = move |settings: &mut LocalSettings| Ok(change(settings.peer_keys.entry(id).or_default()));
+        self.write_peer_keys(id, move |writer| writer.apply_change(change_settings)).await
+    }
+
+    /// Runs `write`, and then gives the engine the policy of trustline `id`.
+    async fn write_peer_keys<T: Send + 'static>(
+        &self,
+        id: TrustlineId,
+        write: impl FnOnce(&mut SettingsWriter) -> Result<T, ConfigError> + Send + 'static,
+    ) -> Result<T, ConfigError> {
         let (local_settings, engine) = (self.invitations.local_settings.clone(), self.engine.clone());
         // In a task, so that a cancelled caller cannot leave the engine and the ledger different.
         let task = tokio::spawn(async move {
-            let result = local_settings
-                .update(move |local_settings: &mut LocalSettings| {
-                    Ok(change(local_settings.peer_keys.entry(id).or_default()))
-                })
-                .await;
+            let result = local_settings.run_exclusively(write).await;
             engine
                 .set_key_policy(id, move || {
                     local_settings.get().peer_keys.get(&id).map(PeerKeys::get_policy).unwrap_or_default()
@@ -77,11 +84,15 @@ impl Endpoint {
         let id = TrustlineId::from_keys(self.invitations.own_key, first_key);
         let blocked_key =
             self.invitations.local_settings.get().peer_keys.get(&id).and_then(|keys| keys.get_policy().blocked_key);
-        // A change would prevail over an approval that the recovery record is about to return.
-        let is_recovering =
-            self.engine.read_uncommitted(|node| node.is_restored() && node.get_recovery_status().is_waiting).await;
-        if blocked_key != Some(revoked_key) && !is_recovering {
-            self.change_peer_keys(id, move |keys| keys.block_key(revoked_key, Some(REVOCATION_NOTE.into()))).await?;
+        if blocked_key != Some(revoked_key) {
+            let block_key = move |local_settings: &mut LocalSettings| {
+                local_settings.peer_keys.entry(id).or_default().block_key(revoked_key, Some(REVOCATION_NOTE.into()));
+            };
+            let write_block = move |writer: &mut SettingsWriter| {
+                writer.apply_derived_change(block_key);
+                Ok(())
+            };
+            self.write_peer_keys(id, write_block).await?;
             tracing::warn!(trustline = %id, "the peer's key is blocked: {REVOCATION_NOTE}");
         }
         Ok(())

@@ -7,7 +7,8 @@
 
 use super::{Clocks, Replica, Violation};
 use crate::{
-    Effects, Entry, Head, LedgerMessage, Operation, Origin, PublicKey, Reservation, Side, Signature, SignedHead, Signer,
+    Effects, Entry, Head, LedgerMessage, Operation, Origin, PublicKey, Reservation, Side, Signature, SignedHead,
+    Signer, TrustlineState,
 };
 
 /// What the owner has decided about the keys of one peer.
@@ -17,6 +18,14 @@ pub struct KeyPolicy {
     pub approved_key: Option<PublicKey>,
     /// The key that may add no entry.
     pub blocked_key: Option<PublicKey>,
+}
+
+impl KeyPolicy {
+    /// Returns the only key with which the peer on `side` of `state` may connect. An approval does not undo a later one in the log.
+    pub fn get_signing_key(&self, state: &TrustlineState, side: Side, first_key: PublicKey) -> PublicKey {
+        (self.approved_key.filter(|&key| !state.has_replacement_key(key)))
+            .unwrap_or_else(|| state.get_signing_key(side, first_key))
+    }
 }
 
 /// How far a sequencer has followed the hashes of fetched entries whose signatures it cannot check.
@@ -46,12 +55,10 @@ impl Replica {
         self.key_policy = Some(Box::new(policy));
     }
 
-    /// Returns the only key with which the peer may connect. An approval does not undo a later one in the log.
+    /// Returns the only key with which the peer may connect.
     pub fn get_peer_signing_key(&self) -> PublicKey {
-        let approved_key = self.key_policy.as_ref().and_then(|policy| policy.approved_key);
-        approved_key
-            .filter(|&key| !self.get_latest_state().has_replacement_key(key))
-            .unwrap_or_else(|| self.get_logged_peer_key())
+        let policy = self.key_policy.as_deref().copied().unwrap_or_default();
+        policy.get_signing_key(self.get_latest_state(), self.side.get_opposite(), self.record.peer_key)
     }
 
     /// Returns whether that key is blocked.

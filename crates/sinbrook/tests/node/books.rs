@@ -18,6 +18,27 @@ pub fn get_stdout(mut command: Command) -> String {
     String::from_utf8(stdout).unwrap()
 }
 
+/// An old disk can have the block of a key, and get its replacement only with the log.
+#[test]
+fn block_of_a_key_that_the_log_has_replaced_makes_no_amount_final() {
+    let mut nodes = ["Mill", "Bakery", "Farm"].map(TestNode::launch);
+    let trustlines = [0, 1, 2].map(|index| open_trustline(&nodes[index], &nodes[(index + 1) % 3]));
+    (0..3).for_each(|index| drop(nodes[index].post_invoice(trustlines[index], "1", "60").unwrap()));
+    let ([mill, bakery, _], trustline) = (&mut nodes, trustlines[0]);
+    wait_until("the loop is cleared", || mill.get_trustline(trustline).unwrap().provisional.0 == 6_000);
+    let key = crate::keys::replace_running_key(bakery);
+    wait_until("the old key is blocked", || mill.get_trustline(trustline).unwrap().block.is_some());
+    mill.run_json(&["approve-key", "Bakery", &key]);
+    wait_for_agreement(mill, bakery, trustline);
+    mill.stop(Signal::TERM);
+    crate::data_directory::edit_contacts(mill, |settings| {
+        settings.peer_keys.values_mut().for_each(|keys| keys.approved_key = None)
+    });
+    mill.start();
+    wait_for_agreement(mill, bakery, trustline);
+    assert_eq!(mill.run_json(&["notices"])["items"], json!([]));
+}
+
 #[test]
 fn a_real_lift_appears_in_statements_that_verify() {
     let nodes = ["Mill", "Bakery", "Farm"].map(TestNode::launch);

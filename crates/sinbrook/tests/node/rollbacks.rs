@@ -103,6 +103,29 @@ fn rollback_undoes_no_decision_although_no_log_has_grown() {
     }
 }
 
+/// The peer shows its replaced key before the holder returns the approval.
+#[test]
+fn automatic_block_of_an_old_disk_undoes_no_approval() {
+    for ([mut node, mut peer, mut holder], trustline) in launch_both_sides() {
+        node.stop(Signal::KILL);
+        let snapshot = read_files(&node);
+        node.start();
+        let key = replace_running_key(&mut peer);
+        wait_until("the old key is blocked", || get_view(&node, trustline)["block"].is_object());
+        node.run_json(&["approve-key", &trustline.to_string(), &key]);
+        wait_for_agreement(&node, &peer, trustline);
+        store_record(&node);
+        node.stop(Signal::KILL);
+        holder.stop(Signal::TERM);
+        reset_directory(&node, &snapshot);
+        node.start();
+        wait_until("the old key is blocked again", || get_view(&node, trustline)["block"].is_object());
+        holder.start();
+        wait_until_recovered(&node);
+        wait_for_agreement(&node, &peer, trustline);
+    }
+}
+
 #[test]
 fn rollback_of_a_node_without_holders_needs_one_confirmation_once_a_log_has_grown() {
     let (mut nodes, trustline) = launch_pair_without_holders();
