@@ -37,10 +37,17 @@ impl Participant {
         self.neighbours.iter_mut().for_each(|neighbour| neighbour.is_stale = neighbour.caught_up_at.is_none());
     }
 
-    /// Returns whether a trustline that has not caught up since a loss may have a reservation that can still commit.
+    /// Takes whether the node may lack whole trustlines, because neither a holder nor its owner has ended its restore.
+    pub fn set_restored(&mut self, is_restored: bool) {
+        if std::mem::replace(&mut self.is_restored, is_restored) != is_restored {
+            self.table.modify_active(|_| true);
+        }
+    }
+
+    /// Returns whether a trustline that is unknown or has not caught up since a loss may have a reservation that can still commit.
     pub(super) fn may_lack_reservations(&self, now: Time) -> bool {
         self.data_loss_at.is_some_and(|time| now < time + RECOVERY_PERIOD)
-            && self.neighbours.iter().any(|neighbour| neighbour.is_stale)
+            && (self.is_restored || self.neighbours.iter().any(|neighbour| neighbour.is_stale))
     }
 
     /// Takes the start of a connection.

@@ -59,6 +59,8 @@ pub struct Participant {
     clock: AgeClock,
     /// When the node has last found that its disk is old, or that a copy of it has run.
     data_loss_at: Option<Time>,
+    /// See [`Participant::set_restored`].
+    is_restored: bool,
     /// When a drain ends at the latest.
     drain_end: Option<Time>,
     outputs: VecDeque<LiftOutput>,
@@ -80,6 +82,7 @@ impl Participant {
             table,
             clock: AgeClock::default(),
             data_loss_at: None,
+            is_restored: false,
             drain_end: None,
             outputs: VecDeque::new(),
         }

@@ -87,6 +87,7 @@ impl Node {
     }
 
     pub(super) fn apply_restored_mode(&mut self) {
+        self.lifts.set_restored(self.is_restored());
         for link in self.iter_links() {
             self.links[link.get_index()].replica.set_restored(self.restored_mode.outbox_end, &mut self.effects);
             self.activate_link(link);

@@ -170,7 +170,16 @@ fn lying_initiator_takes_nothing_from_a_firm_that_loses_its_disk() {
     }
 }
 
-/// Without a record, node 3 does not know that it has a trustline with node 4.
+/// Without a record, node 3 does not know that it has a trustline with node 4. So it aborts nothing by itself.
+#[test]
+fn lying_initiator_takes_nothing_from_a_firm_whose_restore_is_not_confirmed() {
+    for seed in 0..4 {
+        let options = Options { seed, confirms_restores: false, ..Options::default() };
+        assert_eq!(attack_lost_disk(options, seed % 2 == 1), [0; 0], "seed {seed}");
+    }
+}
+
+/// The owner of node 3 confirms its restore before the trustline with node 4 has returned.
 #[test]
 #[should_panic(expected = "bug 802")]
 fn lying_initiator_takes_nothing_from_a_firm_without_a_recovery_record() {
