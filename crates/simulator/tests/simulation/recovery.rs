@@ -296,6 +296,23 @@ fn document_of_an_earlier_run_waits_for_half_of_the_holders_or_its_repeat() {
     }
 }
 
+/// The invoice is newer than every record, but the lost run has never had it.
+#[test]
+fn old_disk_that_queues_an_invoice_and_restarts_resumes_without_its_owner() {
+    let mut simulation = build_network(0);
+    let backup = simulation.take_backup(OWNER);
+    block_key(&mut simulation, THIEF);
+    simulation.run_for(3 * SECOND);
+    simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::OldDisk(backup)), SECOND);
+    stop_firms(&mut simulation, &[1, 2, 3, THIEF, CUSTOMER], MINUTE);
+    simulation.run_for(10 * SECOND);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("new", CENT)), QUEUED);
+    stop_firms(&mut simulation, &[OWNER], MINUTE);
+    simulation.run_for(HOUR);
+    assert!(!get_owner(&simulation).is_restored() && simulation.get_view(OWNER, THIEF).is_blocked);
+    assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER), ["new"]);
+}
+
 #[test]
 fn restored_node_whose_holders_have_lost_the_record_waits_for_its_owner() {
     let mut simulation = build_network(0);

@@ -433,10 +433,14 @@ impl Node {
 
     /// Returns whether a paused document is newer than every record, so that no holder would know of its withdrawal.
     fn has_unwitnessed_documents(&self) -> bool {
-        let Recovery { answers, progress, recovered_outbox, recovered_until, .. } = &*self.recovery;
+        let Recovery { answers, progress, recovered_outbox, recovered_until, confirmed_at, .. } = &*self.recovery;
+        let recovered_stamp = recovered_outbox.as_ref().map(|outbox| outbox.stamp).max(*recovered_until);
+        // This disk has left the lost run before that record, so that run has had none of its later documents.
+        if recovered_stamp > progress.values().map(|progress| progress.sent_stamp).max().max(*confirmed_at) {
+            return false;
+        }
         let known_stamps = progress.iter().filter(|(link, _)| answers.get(link) == Some(&true));
-        let stamps = known_stamps.map(|(_, progress)| progress.sent_stamp);
-        let stamp = stamps.chain(recovered_outbox.as_ref().map(|outbox| outbox.stamp)).chain(*recovered_until).max();
+        let stamp = known_stamps.map(|(_, progress)| progress.sent_stamp).max().max(recovered_stamp);
         let positions = stamp.map_or(0, |stamp| stamp.0 as u64)..self.restored_mode.outbox_end.unwrap_or(0);
         self.iter_links().any(|link| self.list_outbox(link).any(|pending| positions.contains(&pending.position)))
     }
