@@ -1,6 +1,6 @@
 # A dishonest neighbour aborts an edge, saves a refused document, hides entries or backdates invoices
 
-**Status:** The refused document is fixed. Backdating is bounded, except [after a lost disk](#after-a-lost-disk), which is open. An old prefix ends no earlier than the
+**Status:** The refused document is fixed. Backdating is bounded, also [after a lost disk](#after-a-lost-disk). An old prefix ends no earlier than the
 [recovery record](../recovery-record.md). The aborted edge is a [documented outcome](../split-attribution.md#second-reading-of-the-proofs).
 
 **Found by:** The documents (by models).
@@ -45,10 +45,11 @@ The follower wrote each batch before it could compare the hash of that signature
 **Fix:** Every entry is checked. At the first one that fails a check of its time, its approval or its refusal, the follower hashes the rest up to the signed head, and
 keeps each hash. On the next connection, exactly those entries are exempt. Its acknowledgements meanwhile have no signature, so the liar gains none, and no message changes.
 
-**Open:** A sequencer that has come back from a part of its record has no signature of that part, and a node that has replaced its key may be unable to check
-one. A liar can send what the first sends, and the follower has nothing else. Refusing would lose saved invoices. So the follower accepts, and lists `lost_entries` before the
-first entry, which the liar cannot avoid by ending the connection. After a replaced key it lists nothing. The follower could instead pause the trustline until its owner accepts the
-entries, which costs only time. `sequencer_that_feigns_a_lost_disk_cannot_backdate_invoices` is expected to fail.
+**Without a signature:** A sequencer that has come back from a part of its record has no signature of that part, and a node that has replaced its key may be unable to check
+one. A liar can send what the first sends, and the follower has nothing else. Refusing would lose saved invoices. Accepting and listing `lost_entries` let the invoices count as approved
+(`sequencer_that_feigns_a_lost_disk_cannot_backdate_invoices`). So beyond two limits the catch-up stops with `unproven_invoices`, until the owner runs `sinbrook unblock`.
+The confirmation of a restore does not accept them, because it is given for all trustlines and before the entries arrive. Pausing only the set-offs would not do: a batch can have its own.
+An honest pair whose history of past days is not in the follower's record pays with one command.
 
 **Test:** `sequencer_cannot_backdate_the_entries_that_it_returns_to_a_lost_disk`, whose first case was expected to fail. `lost_disk_gets_the_approved_invoices_of_past_days_back` is the honest case.
 

@@ -53,6 +53,8 @@ pub struct LinkStatus {
     pub has_log_conflict: bool,
     /// Set if the log has lost entries, or may have because both ends have lost their disks: the number of known ones.
     pub lost_entry_count: Option<u64>,
+    /// The catch-up after a lost disk waits for the owner to accept invoices that may be backdated.
+    pub has_unproven_invoices: bool,
     /// The last time that two instances of one end met.
     pub duplicate: Option<Duplicate>,
 }

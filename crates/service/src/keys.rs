@@ -73,7 +73,7 @@ impl Service {
         Ok(self.endpoint.change_peer_keys(id, move |keys| keys.block_key(signing_key, note)).await?)
     }
 
-    /// Ends the block of the peer of trustline `id`.
+    /// Ends the block of the peer of trustline `id`. Without one, it accepts the peer's unproven invoices.
     pub async fn unblock_peer(&self, id: TrustlineId) -> Result<(), ServiceError> {
         // After the approval of a wrong key, the blocked one is still that of the log.
         let read_keys = move |node: &Node| {
@@ -86,7 +86,10 @@ impl Service {
             .endpoint
             .change_peer_keys(id, move |keys| keys.block.take_if(|block| signing_keys.contains(&block.signing_key)))
             .await?;
-        block.map(drop).ok_or_else(|| ServiceError::not_found("the other firm's key is not blocked"))
+        let accept_invoices =
+            move |node: &mut Node| find_link(node, id).is_ok_and(|link| node.accept_unproven_invoices(link));
+        let is_changed = block.is_some() || self.engine.update(accept_invoices).await;
+        is_changed.then_some(()).ok_or_else(|| ServiceError::not_found("the other firm's key is not blocked"))
     }
 
     /// Accepts only the approved key from the peer of trustline `id`. With `asks`, a node must have shown that key.

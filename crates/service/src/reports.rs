@@ -94,6 +94,7 @@ impl Service {
                     .map(|status| PeerOutage { since: status.since, cause: status.message.unwrap_or_default() }),
                 lost_entry_count: node.find_lost_entry_count(link),
                 unconfirmed_count: if node.is_restored() { 0 } else { node.count_unconfirmed_documents(link) },
+                has_unproven_invoices: node.has_unproven_invoices(link),
                 only_relay: peers.find_only_relay(view.record.peer_key),
                 block_note: local_settings.find_block(&view).and_then(|block| block.note.clone()),
                 is_written_off: local_settings.write_offs.contains_key(&view.id),

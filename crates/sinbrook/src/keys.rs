@@ -20,7 +20,7 @@ pub enum Command {
         #[arg(long)]
         note: Option<String>,
     },
-    /// Accept a blocked key again, with the documents that it has queued
+    /// Accept a blocked key again, with the documents that it has queued, or accept unproven invoices
     Unblock(PeerArguments),
     /// Show this firm's public keys
     Key(ActionArguments),
@@ -58,7 +58,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Unblock(peer) => {
             let (client, id) = peer.connect()?;
             client.delete(&format!("/v1/trustlines/{id}/block"))?;
-            peer.action.print_result(&json!({"trustline_id": id}), "The key is accepted again.")
+            peer.action.print_result(&json!({"trustline_id": id}), "The other firm's entries are accepted again.")
         }
         Command::Key(action) => {
             let keys: OwnKeys = action.connection.connect()?.get("/v1/key", &[])?;

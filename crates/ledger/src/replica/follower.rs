@@ -93,6 +93,7 @@ impl Replica {
         let mut past_approvals = self.past_approvals;
         for (index, entry) in entries.iter().enumerate() {
             let objection = self.check_booking_time(entry, clocks).and(self.check_revocation(entry));
+            let is_acceptable = objection.is_ok() && self.has_unproven_loss;
             let result = self.check_authenticity(entry, effects).and_then(|()| {
                 let find_document =
                     |key: &_| batch_documents.get(key).cloned().or_else(|| effects.find_document(link, key));
@@ -103,7 +104,7 @@ impl Replica {
             let applied = result.inspect_err(|_| self.record.state = original_state.clone())?;
             if self.signed_log.as_ref().is_some_and(|log| log.contains(self.record.state.head)) {
                 past_approvals = PastApprovals::default();
-            } else if let Err(violation) = objection.and_then(|()| match self.has_unproven_loss {
+            } else if let Err(violation) = objection.and_then(|()| match self.accepts_unproven_invoices {
                 true => Ok(()),
                 false => past_approvals.count_entry(entry, applied, &self.record.state, clocks),
             }) {
@@ -111,6 +112,7 @@ impl Replica {
                 let (start, log) = (self.record.state.head, self.signed_log.as_mut());
                 let may_be_signed =
                     log.is_some_and(|log| log.start_hashing(start, start.entry_count + index as u64 + 1));
+                self.has_unproven_invoices |= is_acceptable && !may_be_signed;
                 return if may_be_signed { self.hash_entries(&entries, effects) } else { Err(violation) };
             }
             self.end_clock_proofs(entry);

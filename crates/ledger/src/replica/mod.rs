@@ -136,6 +136,10 @@ pub struct Replica {
     /// This follower has lost entries, and the sequencer cannot prove which: it has lost its disk too, or this node has
     /// replaced the key that signed them.
     pub has_unproven_loss: bool,
+    /// That catch-up has exceeded the bound on approvals of past days.
+    pub has_unproven_invoices: bool,
+    /// The owner has accepted those invoices.
+    pub accepts_unproven_invoices: bool,
     /// The last connection that has ended was not synced by then.
     pub has_interrupted_catch_up: bool,
     /// The last comparison found that neither log continues the other.
@@ -196,6 +200,8 @@ impl Replica {
             has_appended: false,
             has_caught_up: false,
             has_unproven_loss: false,
+            has_unproven_invoices: false,
+            accepts_unproven_invoices: false,
             has_interrupted_catch_up: false,
             has_conflict: false,
             is_blocked_by_peer: false,
@@ -377,6 +383,7 @@ impl Replica {
     pub fn finish_sync(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
         (self.phase, self.has_caught_up, self.has_conflict) = (Phase::Synced, true, false);
         (self.has_unproven_loss, self.signed_log) = (false, None);
+        (self.has_unproven_invoices, self.accepts_unproven_invoices) = (false, false);
         if self.side == Side::Sequencer {
             self.report_precedence(effects);
             let head = self.record.state.head;

@@ -4,7 +4,7 @@
 //! also gives past dates, but at most two of them in 24 hours. The follower therefore counts by its own clock.
 //!
 //! The history that returns to an old disk looks the same. So the entries that the follower has
-//! [signed before](super::signed_log) are exempt, and all those of a catch-up in which the sequencer cannot prove them.
+//! [signed before](super::signed_log) are exempt. If the sequencer cannot prove them, the owner decides.
 
 use std::time::Duration;
 

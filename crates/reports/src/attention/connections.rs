@@ -34,6 +34,14 @@ impl Collector<'_> {
             );
             add_problem(AttentionKind::LogConflict, message);
         }
+        if status.has_unproven_invoices {
+            let message = format!(
+                "{name} returns invoices of past days that count as approved, and cannot prove that you had them before \
+                 you lost your disk. No document is saved meanwhile. Compare a statement of that firm with your accounts, \
+                 and accept them with `sinbrook unblock`."
+            );
+            add_problem(AttentionKind::UnprovenInvoices, message);
+        }
         if let count @ 1.. = status.unconfirmed_count
             && status.is_synced
         {

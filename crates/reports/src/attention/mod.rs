@@ -25,9 +25,9 @@ use super::{LedgerReader, LinkStatus, Page, PeerReference, ReportError, Search};
 const DUPLICATE_MAX_AGE: Duration = Duration::from_hours(24);
 
 const RESTORED_MESSAGE: &str = "This node has lost data, so it sets nothing off, and earlier queued documents wait. It \
-    resumes by itself once the partners that hold its recovery record have answered. If they cannot, repeat your later \
-    write-offs, blocks, withdrawals and settings, and check which set-offs you have exported already. Then confirm by \
-    setting clearing to on or off.";
+    resumes by itself once the partners that hold its recovery record have answered. If they cannot, wait until all \
+    your trustlines are back. Repeat your later write-offs, blocks, withdrawals and settings, and check which set-offs \
+    you have exported already. Then confirm by setting clearing to on or off.";
 
 const DEFAULT_MAX_AGE_DAYS: u16 = 30;
 
@@ -60,6 +60,8 @@ pub enum AttentionKind {
     LogConflict,
     /// Both firms have lost entries.
     LostEntries,
+    /// After a lost disk, the peer returns approved invoices of past days, and cannot prove that this node had them.
+    UnprovenInvoices,
     /// The node was restored, and its owner has not confirmed that. The item concerns all trustlines.
     Restored,
     /// Documents from before a restart wait for absent holders of the recovery record, or for the owner's confirmation.

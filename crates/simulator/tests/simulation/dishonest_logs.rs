@@ -526,7 +526,6 @@ fn sequencer_cannot_backdate_the_entries_that_it_returns_to_a_lost_disk() {
 
 /// The attacker claims to have lost its disk too, so that it needs no signature of the victim.
 #[test]
-#[should_panic(expected = "bug 804")]
 fn sequencer_that_feigns_a_lost_disk_cannot_backdate_invoices() {
     let (mut attack, entries) = prepare_backdated_invoices();
     let (head, now) = (attack.get_head(), attack.simulation.get_time());
@@ -543,9 +542,16 @@ fn sequencer_that_feigns_a_lost_disk_cannot_backdate_invoices() {
     });
     attack.simulation.start_fault(FaultKind::ResetConnection(attack.attacker, attack.victim), SECOND);
     attack.simulation.run_for(3 * SECOND);
-    attack.send_messages(vec![Message::Recovery(RecoveryMessage::LostDisk), attack.build_batch(head, entries)]);
+    attack.send_messages(vec![Message::Recovery(RecoveryMessage::LostDisk), attack.build_batch(head, entries.clone())]);
     let approved_amount = get_approved_amount(&attack);
-    assert!(approved_amount <= APPROVAL_LIMIT, "bug 804: {approved_amount} is approved on one day");
+    assert!(approved_amount <= APPROVAL_LIMIT, "{approved_amount} is approved on one day");
+
+    // An honest sequencer with a lost disk sends the same, so the owner can accept it.
+    let link = attack.simulation.get_link(attack.victim, attack.attacker).unwrap();
+    attack.simulation.update_node(attack.victim, |node| assert!(node.accept_unproven_invoices(link)));
+    attack.simulation.run_for(MINUTE);
+    attack.send_messages(vec![attack.build_batch(head, entries)]);
+    assert!(get_approved_amount(&attack) > APPROVAL_LIMIT);
 }
 
 #[test]

@@ -43,6 +43,19 @@ impl Node {
         }
     }
 
+    /// Returns whether the catch-up of `link` has stopped at invoices of past days which this node cannot tell from backdated ones.
+    pub fn has_unproven_invoices(&self, link: LinkId) -> bool {
+        let replica = &self.links[link.get_index()].replica;
+        replica.has_unproven_invoices && !replica.accepts_unproven_invoices
+    }
+
+    /// Lets the next catch-up of `link` take those invoices. Returns false if there are none.
+    pub fn accept_unproven_invoices(&mut self, link: LinkId) -> bool {
+        let has_invoices = self.has_unproven_invoices(link);
+        self.links[link.get_index()].replica.accepts_unproven_invoices |= has_invoices;
+        has_invoices
+    }
+
     /// Tells both owners that `link` has lost at least `lost_count` entries.
     pub(super) fn report_lost_entries(&mut self, now: Time, link: LinkId, lost_count: u64) {
         self.store_report(link, (lost_count, now.shift(self.wall_clock_offset)));

@@ -9,6 +9,13 @@ import { showPhrase } from "../views/recovery.js";
 
 /** @import { NewKey, OwnKeys, Trustline } from "#api" */
 
+/** @param {string} id The trustline whose catch-up has stopped at unproven invoices. */
+export function createAcceptanceButton(id) {
+  const note = "They are then saved as approved, and can be set off.";
+  const content = { title: "Accept the invoices of past days?", note, submitLabel: "Accept" };
+  return createOwnerFormButton("Accept invoices", content, () => sendRequest("DELETE", `/v1/trustlines/${id}/block`));
+}
+
 /** @param {Trustline} trustline Returns Unblock if the other firm's key is blocked, and else Block. */
 export function createBlockButton(trustline) {
   const path = `/v1/trustlines/${trustline.id}/block`;

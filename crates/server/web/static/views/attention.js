@@ -1,6 +1,7 @@
 // What needs attention, each item with the buttons that resolve it.
 
 import { createDateButton, createRestoreButton } from "../actions/clearing.js";
+import { createAcceptanceButton } from "../actions/keys.js";
 import { createLimitsButton } from "../actions/trustlines.js";
 import { getJson, MAX_PAGE_SIZE } from "../api.js";
 import { downloadFile } from "../components/download.js";
@@ -43,6 +44,7 @@ function createItemButton({ kind, trustline_id }) {
   }
   if (kind === "changed_bank_details") return createButton("Review", () => location.assign("#/pay"));
   if (!trustline_id) return false;
+  if (kind === "unproven_invoices") return createAcceptanceButton(trustline_id);
   if (kind === "over_limit") return createLimitsButton(trustline_id);
   if (kind === "split_lift") {
     const query = { limit: MAX_PAGE_SIZE };
