@@ -23,7 +23,7 @@ use crate::support::{TestNode, build_command, get_error, wait_for_agreement, wai
 
 /// Stands for format 5 as release 0.4.0 itself has written it.
 const RELEASED_FORMAT_5: u8 = u8::MAX;
-const FORMAT_VERSIONS: [u8; 9] = [1, 2, 3, 4, 5, RELEASED_FORMAT_5, 6, 7, 8];
+const FORMAT_VERSIONS: [u8; 10] = [1, 2, 3, 4, 5, RELEASED_FORMAT_5, 6, 7, 8, 9];
 
 fn get_fixture_path(file_name: &str) -> String {
     format!("{}/tests/fixtures/{file_name}", env!("CARGO_MANIFEST_DIR"))
@@ -324,7 +324,7 @@ const STORED_FIELDS: [(&str, &[&str]); 5] = [
 fn keeps_each_source_from_format_6_on_in_a_directory_an_encrypted_backup_and_a_recovery_record() {
     for names in [["winery", "bar"], ["orchard", "grocer"], ["nursery", "florist"], ["brewery", "inn"]] {
         for origin in ["directory", "backup", "record"] {
-            (6..=8).for_each(|format_version| drop(check_source(format_version, names, origin)));
+            (6..=9).for_each(|format_version| drop(check_source(format_version, names, origin)));
         }
     }
 }
@@ -384,7 +384,7 @@ fn check_source(format_version: u8, names @ [name, peer_name]: [&str; 2], origin
 
 #[test]
 fn keeps_the_provisional_amounts_from_format_6_on_until_they_are_final() {
-    (6..=8).for_each(check_provisional_amounts);
+    (6..=9).for_each(check_provisional_amounts);
 }
 
 fn check_provisional_amounts(format_version: u8) {
@@ -405,7 +405,7 @@ fn check_provisional_amounts(format_version: u8) {
 
 #[test]
 fn keeps_the_logins_authors_and_audit_records_from_format_7_on() {
-    for (format_version, origin) in (7..=8).flat_map(|version| [(version, "directory"), (version, "backup")]) {
+    for (format_version, origin) in (7..=9).flat_map(|version| [(version, "directory"), (version, "backup")]) {
         let archive = extract_archive(format_version);
         let read_file = |file_name: &str| fs::read_to_string(archive.path().join(file_name)).unwrap();
         let mut nodes = ["press", "shop"].map(|name| load_node(&archive, name));
@@ -432,9 +432,10 @@ fn keeps_the_logins_authors_and_audit_records_from_format_7_on() {
 }
 
 #[test]
-fn keeps_the_entry_blocks_bank_details_payment_runs_and_connector_of_format_8() {
-    for origin in ["directory", "backup", "record"] {
-        let (archive, nodes) = check_source(8, ["weaver", "dyer"], origin);
+fn keeps_the_entry_blocks_bank_details_payment_runs_and_connector_from_format_8_on() {
+    let origins = ["directory", "backup", "record"];
+    for (format_version, origin) in (8..=9).flat_map(|version| origins.map(|origin| (version, origin))) {
+        let (archive, nodes) = check_source(format_version, ["weaver", "dyer"], origin);
         let read_file = |file_name: &str| fs::read_to_string(archive.path().join(file_name)).unwrap();
         let read_json = |list: &str| serde_json::from_str::<Value>(&read_file(&format!("weaver-{list}.json"))).unwrap();
         let weaver = &nodes[0];
