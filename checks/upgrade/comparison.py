@@ -68,14 +68,16 @@ def sum_uncovered_amounts(record: Record, trustline_id: str) -> Decimal:
 
 
 def compare_clearable_amounts(old_record: Record, new_record: Record) -> list[str]:
+    """Up to 0.4.0, held invoices of the opposite direction lowered the clearable amount of unheld ones too."""
     new_by_id = {trustline["id"]: trustline for trustline in new_record["trustlines"]}
-    return [
-        f"{old['peer_name']}: {side}.clearable rose from {old_amount} to {new_amount}"
-        for old in old_record["trustlines"]
-        for side in ("own", "peer")
-        if (new_amount := get_clearable_amount(new_by_id[old["id"]], side))
-        > (old_amount := get_clearable_amount(old, side)) + sum_uncovered_amounts(new_record, old["id"])
-    ]
+    differences = []
+    for old in old_record["trustlines"]:
+        for side, opposite_side in ("own", "peer"), ("peer", "own"):
+            old_amount, new_amount = get_clearable_amount(old, side), get_clearable_amount(new_by_id[old["id"]], side)
+            allowed_rise = Decimal(old[opposite_side]["held"]) + sum_uncovered_amounts(new_record, old["id"])
+            if new_amount > old_amount + allowed_rise:
+                differences.append(f"{old['peer_name']}: {side}.clearable rose from {old_amount} to {new_amount}")
+    return differences
 
 
 def compare_records(old: Record, new: Record) -> list[str]:
