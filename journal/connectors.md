@@ -45,7 +45,41 @@ The day in the file's name makes a copied old file harmless. A cut at a row's en
 ## Credentials
 Local settings go into backups and to the holders, so the settings are a private file. It has no progress, so losing it costs one new set-up.
 
-## What the real server showed
+## Xero
+Paths, fields and types are from version 21.0.0 of `XeroAPI/Xero-OpenAPI`. PKCE and the tokens' lifetimes are from Xero's guide and FAQ. The 6 minutes of an
+idempotency key, the rate limits and the scopes are from third parties: the specification still lists `accounting.transactions`, which new apps cannot request.
+Nothing was checked on the live service. The filter on `Reference` is not an optimized one, so Xero may refuse it above 100,000 payments.
+
+| Exactly once by | Result |
+|---|---|
+| The idempotency key alone | It expires after 6 minutes, and runs are 15 minutes apart |
+| A reading before each write | It misses a request that is still under way |
+| Drafts, as in Tryton | Payments have none |
+| A key from the request's body | A retry after a partial success has another body, and so runs beside the first request |
+| A reading of at most 3 minutes, and a key from the notice's number | Chosen. An earlier request either still has its key, or has had 3 minutes to become visible. A retry with other content waits for the key's expiry |
+
+If Xero takes over 3 minutes to execute a request, a duplicate is possible. The comparison with the notice then stops the connector.
+
+A request with several payments is not documented as atomic, and overpayments need a second request. Deleting a partial notice was rejected, because the API
+has no operation that voids an overpayment. So each line is exactly one record, and the plan lists the lines that have no record at all. A deleted payment
+stays visible and counts as zero, which tells a reversal from an interruption. A line is never split into a payment and an overpayment, since half of it would look like an edit.
+A record without a reference but with the line's contact and amount stops the run. That covers an edited reference, and a filter that works differently than assumed.
+
+**Paging.** Pages are offsets, so an invoice that leaves page 1 hides a row of page 2. `itemCount` misses a removal together with an addition.
+A removed row was seen in the first reading and is absent or has another `UpdatedDateUTC` in the second, so two equal readings are complete.
+
+**Tokens.** They are renewed at the start of each run and saved with the settings, before a session exists. A renewal on HTTP 401 would need a callback that
+writes the file during a run. The cost is that a run of over 30 minutes fails, and the next one continues.
+A listener for the redirect was rejected: Xero allows HTTP only for `localhost`, which is not the node's computer over SSH or on a host.
+A debug build has no default origin, so no test can reach Xero. `SINBROOK_XERO_ORIGIN` names the fake.
+
+A wrong guess: the first test of refunds tried to set two credits off against each other, which the ledger never does. A refund arises when an amount on account later pays an invoice.
+
+## The month in a browser
+`month.test.js` takes a firm through March on the page, with the fake as its books, and fails if an amount is typed. 1,866.71 of 5,448.15 of bills are set off.
+The rule of announced payments below showed again: a Friday's payment held the next Monday's invoice until Thursday, and the home page listed it as on its way.
+
+## What the real Tryton server showed
 - Only administrators may run the wizard that reconciles lines, unless its action gets a group. Tests as `admin` would have hidden that.
 - A party's `account_payable_used` is no field, so the default comes from `account.configuration`.
 - Every line that began like `SO-2027/15` first counted as a set-off, and was applied to an invoice. A reference now needs the trustline's 12 digits.

@@ -1,22 +1,33 @@
 //! Connectors to accounting programs. `docs/connectors.md` is the manual.
 //!
-//! A connector keeps nothing on the node's disk: the books say which set-offs are booked. So each call may be
+//! A connector keeps no progress on the node's disk: the books say which set-offs are booked. So each call may be
 //! interrupted at any step, and the next one continues. All calls block.
 
 mod directory;
 pub mod outbound;
 mod tryton;
+mod xero;
 
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
-use sinbrook_formats::import::{FormatOptions, ImportError, ParsedFile};
+use sinbrook_formats::import::item::SideDecision;
+use sinbrook_formats::import::matching::is_same_firm;
+use sinbrook_formats::import::{FileSide, FormatOptions, ImportError, ParsedFile};
+use sinbrook_formats::table::is_equal_ignoring_case;
 use sinbrook_platform::files::FileError;
-use sinbrook_reports::exports::{Booking, BookingLine, ExportOptions};
+use sinbrook_reports::exports::{Booking, BookingLine, ExportOptions, parse_reference};
 use utoipa::ToSchema;
 
 pub use directory::DirectorySettings;
 use outbound::OutboundPolicy;
 pub use tryton::TrytonSettings;
+pub use xero::{XeroAuthorization, XeroSettings};
+
+const MAX_READ_COUNT: usize = 5;
+/// Without evidence of a later day, the posted day is this old, at which nothing is clearable.
+const UNPROVEN_AGE_DAYS: u8 = 30;
+/// Closed invoices of this many days before the posted day are listed, which shows that their customers were not omitted.
+const CLOSED_INVOICE_DAYS: u8 = 60;
 
 /// Why a connector has stopped, for the owner. It never has a credential.
 #[derive(Debug, thiserror::Error)]
@@ -55,6 +66,23 @@ pub struct ReadRequest {
     pub first_booking_date: Option<Date>,
     /// The firm's currency, name and confirmed layouts.
     pub format: FormatOptions,
+}
+
+impl ReadRequest {
+    /// Fails unless the books' `currency` is the firm's.
+    fn check_currency(&self, currency: &str) -> Result<()> {
+        if self.format.default_currency.as_deref() == Some(currency) {
+            return Ok(());
+        }
+        Err(ConnectorError(format!("the company's currency {currency} is not that of this firm")))
+    }
+
+    /// Returns the posted day of books that show their bank statements as booked through `proven_day`.
+    fn select_posted_day(&self, proven_day: Option<Date>) -> Date {
+        let proven_day = proven_day.min(Some(subtract_days(self.today, self.posting_delay_days)));
+        let oldest_day = subtract_days(self.today, UNPROVEN_AGE_DAYS);
+        proven_day.max(self.posted_through).map_or(oldest_day, |day| day.max(oldest_day))
+    }
 }
 
 /// One state of the books.
@@ -96,13 +124,37 @@ pub enum Program {
     Tryton(TrytonSettings),
     /// Any program that exports into a directory on a schedule.
     Directory(DirectorySettings),
+    /// A Xero organisation.
+    Xero(XeroSettings),
 }
 
 impl Program {
+    /// Returns the program after exchanging any one-time code in its settings for tokens.
+    pub fn complete_authorization(mut self, policy: &OutboundPolicy) -> Result<Self> {
+        if let Self::Xero(settings) = &mut self {
+            settings.redeem_code(policy)?;
+        }
+        Ok(self)
+    }
+
+    /// Returns the program with new tokens, if it has any. They replace the old ones, so the caller must store the result
+    /// durably before it calls [`Self::connect`].
+    pub fn refresh_tokens(mut self, policy: &OutboundPolicy) -> Result<Option<Self>> {
+        let Self::Xero(settings) = &mut self else { return Ok(None) };
+        settings.refresh_tokens(policy)?;
+        Ok(Some(self))
+    }
+
+    /// Returns whether each line of a notice is an entry of its own, so that an interruption can leave some unbooked.
+    pub fn has_separate_lines(&self) -> bool {
+        matches!(self, Self::Xero(_))
+    }
+
     /// Checks the settings against `policy`, and starts a session.
     pub fn connect(&self, policy: &OutboundPolicy) -> Result<Box<dyn Connector>> {
         match self {
             Self::Tryton(settings) => Ok(Box::new(tryton::Tryton::connect(settings, policy)?)),
+            Self::Xero(settings) => Ok(Box::new(xero::Xero::connect(settings, policy)?)),
             Self::Directory(settings) if policy.host_address.is_none() => Ok(Box::new(settings.open_directory()?)),
             Self::Directory(_) => Err(ConnectorError("a hosted firm cannot watch a directory".into())),
         }
@@ -112,6 +164,7 @@ impl Program {
     pub fn format_label(&self) -> String {
         match self {
             Self::Tryton(settings) => format!("Tryton at {}", settings.url),
+            Self::Xero(settings) => settings.format_label(),
             Self::Directory(settings) => format!("the directory {}", settings.path.display()),
         }
     }
@@ -121,6 +174,48 @@ impl Program {
         let Self::Directory(settings) = self else { return None };
         Some(ExportOptions::new(settings.layout, settings.clearing_account.clone()))
     }
+}
+
+/// Calls `read_state` until two consecutive results are equal, because one takes several transactions. `None` is a
+/// reading that has noticed a change by itself.
+fn read_until_stable<T: PartialEq>(mut read_state: impl FnMut() -> Result<Option<T>>) -> Result<T> {
+    let mut previous = None;
+    for _ in 0..MAX_READ_COUNT {
+        match read_state()? {
+            Some(state) if previous.as_ref() == Some(&state) => return Ok(state),
+            state => previous = state,
+        }
+    }
+    Err(ConnectorError(format!("the books have changed during each of {MAX_READ_COUNT} readings")))
+}
+
+/// Returns the empty receivables and payables, indexed by their direction.
+fn create_statement_files() -> [ParsedFile; 2] {
+    [FileSide::Receivables, FileSide::Payables]
+        .map(|side| ParsedFile { side: SideDecision { side, ..SideDecision::default() }, ..ParsedFile::default() })
+}
+
+/// Returns the reference and the invoice number in the `description` of a set-off's line.
+fn split_description(description: &str) -> Option<(&str, &str)> {
+    let (reference, number) = description.split_once(' ').unwrap_or((description, ""));
+    parse_reference(reference).map(|_| (reference, number))
+}
+
+/// Returns the `parties` with the account code of `booking`, or else with its peer's name. `get_labels` returns a party's
+/// name and code.
+fn find_parties<'a, T>(parties: &'a [T], booking: &Booking, get_labels: fn(&T) -> [Option<&String>; 2]) -> Vec<&'a T> {
+    let is_code =
+        |label: &String| booking.account_code.as_ref().is_some_and(|code| is_equal_ignoring_case(code, label));
+    let has_name = |party: &&T| get_labels(party)[0].is_some_and(|name| is_same_firm(name, &booking.peer_name));
+    let matches = Vec::from_iter(parties.iter().filter(|party| get_labels(party).into_iter().flatten().any(is_code)));
+    if matches.is_empty() { parties.iter().filter(has_name).collect() } else { matches }
+}
+
+fn describe_party_count(count: usize, booking: &Booking) -> String {
+    format!(
+        "{count} parties match {:?}; give its trustline the code of its party as the account code",
+        booking.peer_name
+    )
 }
 
 /// Returns the day `day_count` days before `date`.

@@ -109,8 +109,9 @@ class Network:
         self.nodes: list[Node] = []
         self.pairs: list[tuple[Node, Node]] = []
 
-    def add_node(self, name: str) -> Node:
-        self.nodes.append(Node(name, f"127.0.2.{len(self.nodes) + 2}", self.directory, self.environment))
+    def add_node(self, name: str, **variables: str) -> Node:
+        environment = {**self.environment, **variables}
+        self.nodes.append(Node(name, f"127.0.2.{len(self.nodes) + 2}", self.directory, environment))
         return self.nodes[-1]
 
     def open_trustline(self, first: Node, second: Node) -> None:
@@ -136,9 +137,12 @@ class Network:
 
         wait_until("all logs are equal", lambda: all(is_synced(*pair) for pair in self.pairs))
 
+    def advance_clock(self, seconds: int) -> None:
+        memoryview(self.control).cast("q")[0] += seconds
+
     def advance_day(self) -> date:
         self.wait_until_synced()
         self.today += timedelta(days=1)
-        memoryview(self.control).cast("q")[0] = (self.today - self.first_day).days * 86_400
+        self.advance_clock(86_400)
         self.wait_until_synced()
         return self.today

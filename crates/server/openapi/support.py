@@ -26,6 +26,8 @@ WAIT_TIMEOUT_SECONDS = 60
 TODAY = datetime.now(UTC).date()
 TEST_DIRECTORY = Path(__file__).parent
 BINARY = TEST_DIRECTORY.parents[2] / os.environ.get("CARGO_TARGET_DIR", "target") / "debug" / "sinbrook"
+# The tests only build a URL with it, and open no connection.
+XERO_ORIGIN = "http://127.0.0.1"
 
 T = TypeVar("T")
 
@@ -85,7 +87,7 @@ def wait_until(description: str, is_done: Callable[[], object]) -> None:
 @contextmanager
 def run_node(name: str, host: str, data_directory: Path) -> Iterator[AuthenticatedClient]:
     """Runs a new node on the loopback address `host`, which no other node may use."""
-    environment = {**os.environ, "SINBROOK_DATA_DIRECTORY": str(data_directory)}
+    environment = {**os.environ, "SINBROOK_DATA_DIRECTORY": str(data_directory), "SINBROOK_XERO_ORIGIN": XERO_ORIGIN}
     addresses = ["--listen-address", f"{host}:0", "--api-address", f"{host}:0"]
     subprocess.check_output([BINARY, "init", "--name", name, "--currency", "EUR", *addresses], env=environment)
     url, token = subprocess.check_output([BINARY, "page"], env=environment, text=True).strip().split("/#token=")

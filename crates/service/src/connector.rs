@@ -1,6 +1,6 @@
 //! Keeps the node and the accounting program in step: it imports the open items, and books the set-offs.
 //!
-//! The settings have a password, so they are a private file that no backup or recovery record has.
+//! The settings have a password or tokens, so they are a private file that no backup or recovery record has.
 
 use std::sync::{Arc, PoisonError};
 use std::time::Duration;
@@ -8,6 +8,7 @@ use std::time::Duration;
 use jiff::Timestamp;
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
+pub use sinbrook_connectors::XeroAuthorization;
 use sinbrook_connectors::{Books, Connector, ConnectorError, OpenItems, Program, ReadRequest};
 use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
 use sinbrook_formats::import::{FormatOptions, ParsedFile};
@@ -144,7 +145,10 @@ impl Service {
     }
 
     /// Checks that the program of `request` can be read, makes it the firm's source, and runs the connector once.
-    pub async fn set_connector(self: &Arc<Self>, request: ConnectorRequest) -> Result<ConnectorStatus, ServiceError> {
+    pub async fn set_connector(
+        self: &Arc<Self>,
+        mut request: ConnectorRequest,
+    ) -> Result<ConnectorStatus, ServiceError> {
         let mut stored = self.connector.file.lock().await;
         if request.posting_delay_days.is_some_and(|days| !(1..=MAX_POSTING_DELAY_DAYS).contains(&days)) {
             return Err(ServiceError::invalid(format!("posting_delay_days must be 1 to {MAX_POSTING_DELAY_DAYS}")));
@@ -155,7 +159,9 @@ impl Service {
                 "set the option collected-customers to those whose invoices are factored or collected by direct debit, or to none",
             ));
         }
-        self.record_bookings(&stored).await;
+        self.record_bookings(&mut stored).await;
+        let policy = self.outbound.clone();
+        request.program = run_blocking(move || request.program.complete_authorization(&policy)).await?;
         let (program, last_export) =
             (Some(request.program.format_label()), self.read_set_off_exports().await?.find_last());
         // Other books need not have the entries that these had.
@@ -182,13 +188,14 @@ impl Service {
     /// Deletes the connector and its credentials.
     pub async fn remove_connector(self: &Arc<Self>) -> Result<(), ServiceError> {
         let mut stored = self.connector.file.lock().await;
-        self.record_bookings(&stored).await;
+        self.record_bookings(&mut stored).await;
         self.save_connector(&mut stored, None).await
     }
 
     /// Records what the books of `stored` have gained since the last run, if they can be read, so that no later export has it.
-    async fn record_bookings(self: &Arc<Self>, stored: &Option<ConnectorFile>) {
-        if let Some(ConnectorFile { request, .. }) = stored
+    async fn record_bookings(self: &Arc<Self>, stored: &mut Option<ConnectorFile>) {
+        if self.refresh_tokens(stored).await.is_ok()
+            && let Some(ConnectorFile { request, .. }) = stored
             && let Ok(mut session) = self.open_session(request).await
             && let Ok(books) = self.read_books(&mut session, request).await
         {
@@ -199,10 +206,14 @@ impl Service {
     /// Runs the connector now. With `confirm` it imports in spite of concerns. The status has any error of the run.
     pub async fn run_connector(self: &Arc<Self>, confirm: bool) -> Result<ConnectorStatus, ServiceError> {
         let mut stored = self.connector.file.lock().await;
+        let mut result = self.refresh_tokens(&mut stored).await;
         let mut file = stored.clone().ok_or_else(|| ServiceError::not_found("this firm has no connector"))?;
         let old_error = file.status.error.take();
         file.status.waiting_for = None;
-        let error = self.synchronize_books(&mut file, confirm).await.err();
+        if result.is_ok() {
+            result = self.synchronize_books(&mut file, confirm).await;
+        }
+        let error = result.err();
         file.status.last_run_at = Some(to_timestamp(read_wall_clock()));
         file.status.needs_confirmation = error.as_ref().is_some_and(|error| error.code == ErrorCode::NeedsConfirmation);
         file.status.error = error.map(|error| error.message);
@@ -211,6 +222,17 @@ impl Service {
         }
         self.save_connector(&mut stored, Some(file)).await?;
         Ok(self.get_connector())
+    }
+
+    /// Replaces any tokens in `stored`. The new ones are on the disk before a session can use them.
+    async fn refresh_tokens(&self, stored: &mut Option<ConnectorFile>) -> Result<(), ServiceError> {
+        let Some(mut file) = stored.clone() else { return Ok(()) };
+        let policy = self.outbound.clone();
+        let Some(program) = run_blocking(move || file.request.program.refresh_tokens(&policy)).await? else {
+            return Ok(());
+        };
+        file.request.program = program;
+        self.save_connector(stored, Some(file)).await
     }
 
     async fn save_connector(
@@ -285,7 +307,7 @@ impl Service {
             if !is_first_pass && let Some(booking) = bookings.first() {
                 let reference = &booking.lines[0].reference;
                 return Err(ServiceError::invalid(format!(
-                    "the set-off {reference} is not booked; delete any draft of it"
+                    "the set-off {reference} is not booked; the next run tries again, but delete any draft of it"
                 )));
             }
             is_current = !has_gap;
@@ -329,12 +351,18 @@ impl Service {
         booked: Option<Vec<BookingLine>>,
     ) -> Result<(BookingPlan, String), ServiceError> {
         let (books, runtime, currency) = (self.books.clone(), Handle::current(), self.config.currency.clone());
-        let options = program.get_export_options();
+        let (options, has_separate_lines) = (program.get_export_options(), program.has_separate_lines());
         self.read_ledger(move |ledger| {
             let (_guard, now) = (books.export_lock.lock().unwrap_or_else(PoisonError::into_inner), read_wall_clock());
             let result = books.run_query(ledger, |snapshot| {
                 let (mut exports, mut bytes) = (books.read_exports(snapshot)?, Vec::new());
-                let plan = exports.plan_bookings(snapshot, ledger, booked.as_deref().unwrap_or_default(), now)?;
+                let plan = exports.plan_bookings(
+                    snapshot,
+                    ledger,
+                    booked.as_deref().unwrap_or_default(),
+                    has_separate_lines,
+                    now,
+                )?;
                 if booked.is_some() {
                     let from = plan.bookings.iter().map(|booking| booking.date).min();
                     from.map(|_| {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use serde_json::{Value, json};
-use sinbrook_service::connector::ConnectorStatus;
+use sinbrook_service::connector::{ConnectorStatus, XeroAuthorization};
 
 use crate::action::ActionArguments;
 
@@ -34,6 +34,20 @@ enum Command {
         /// The code of the general journal for set-offs
         #[arg(long, value_name = "CODE")]
         journal: String,
+        #[command(flatten)]
+        attestation: Attestation,
+    },
+    /// Connect a Xero organisation. It prints the address of the sign-in, and reads the address at which that ends
+    Xero {
+        /// That of your Xero app, whose redirect URI is http://localhost/sinbrook
+        #[arg(long, value_name = "ID")]
+        client_id: String,
+        /// The code of the clearing account, of the type Bank
+        #[arg(long, value_name = "CODE")]
+        clearing_account: String,
+        /// The organisation's name or id, if the app is connected to several
+        #[arg(long)]
+        organisation: Option<String>,
         #[command(flatten)]
         attestation: Attestation,
     },
@@ -106,6 +120,19 @@ pub fn run_command(Arguments { command, action }: Arguments) -> anyhow::Result<(
                 "url": url, "user": user, "password": read_password()?, "clearing_account": clearing_account, "journal": journal
             });
             put_program(attestation, json!({"tryton": settings}))?
+        }
+        Some(Command::Xero { client_id, clearing_account, organisation, attestation }) => {
+            let XeroAuthorization { url, code_verifier } =
+                client.post("/v1/connector/xero-authorization", &json!({"client_id": client_id}))?;
+            eprintln!(
+                "Sign in at this address:\n{url}\nThe browser ends at a page that does not load. Paste its address:"
+            );
+            let redirect_url = io::stdin().lines().next().transpose()?.unwrap_or_default();
+            let settings = json!({
+                "client_id": client_id, "code_verifier": code_verifier, "redirect_url": redirect_url,
+                "organisation": organisation, "clearing_account": clearing_account
+            });
+            put_program(attestation, json!({"xero": settings}))?
         }
         Some(Command::Directory {
             path,

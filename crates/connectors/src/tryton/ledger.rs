@@ -5,15 +5,15 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use jiff::civil::Date;
 use serde::Deserialize;
 use serde_json::json;
-use sinbrook_formats::import::item::{Closure, ItemStatus, SideDecision};
-use sinbrook_formats::import::{FileSide, ImportItem, ParsedFile};
+use sinbrook_formats::import::item::{Closure, ItemStatus};
+use sinbrook_formats::import::{ImportItem, ParsedFile};
 use sinbrook_formats::numbers::get_number_key;
 use sinbrook_protocol::Amount;
 use sinbrook_reports::Direction;
-use sinbrook_reports::exports::{BookingLine, parse_reference};
+use sinbrook_reports::exports::BookingLine;
 
 use super::session::{Session, encode_date};
-use crate::Result;
+use crate::{Result, create_statement_files, split_description};
 
 #[derive(Clone, PartialEq, Deserialize)]
 pub(super) struct Party {
@@ -83,9 +83,7 @@ impl Line {
 
     /// Returns the reference and the invoice number of a set-off's line.
     pub fn split_description(&self) -> Option<(&str, &str)> {
-        let description = self.description.as_deref()?;
-        let (reference, number) = description.split_once(' ').unwrap_or((description, ""));
-        parse_reference(reference).map(|_| (reference, number))
+        split_description(self.description.as_deref()?)
     }
 }
 
@@ -183,8 +181,7 @@ impl Ledger {
 
     /// Returns the receivables and the payables.
     pub fn build_statement(&self) -> Vec<ParsedFile> {
-        let mut files = [FileSide::Receivables, FileSide::Payables]
-            .map(|side| ParsedFile { side: SideDecision { side, ..SideDecision::default() }, ..ParsedFile::default() });
+        let mut files = create_statement_files();
         let build_item = |party: &Party, number: String, amount: Amount| ImportItem {
             // It makes the alias count as an account code.
             row: Some(0),

@@ -11,9 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use sinbrook_formats::import::matching::is_same_firm;
 use sinbrook_formats::numbers::get_number_key;
-use sinbrook_formats::table::is_equal_ignoring_case;
 use sinbrook_protocol::Amount;
 use sinbrook_reports::Direction;
 use sinbrook_reports::exports::{Booking, BookingLine, sum_lines};
@@ -21,13 +19,10 @@ use utoipa::ToSchema;
 
 use self::ledger::{Currency, Invoice, Ledger, Line, Party, sum_balances};
 use self::session::{Session, encode_date};
-use crate::{Books, Connector, ConnectorError, OpenItems, OutboundPolicy, ReadRequest, Result, subtract_days};
-
-const MAX_READ_COUNT: usize = 5;
-/// Without evidence of a later day, the posted day is this old, at which nothing is clearable.
-const UNPROVEN_AGE_DAYS: u8 = 30;
-/// Closed invoices of this many days before the posted day are listed, which shows that their customers were not omitted.
-const CLOSED_INVOICE_DAYS: u8 = 60;
+use crate::{
+    Books, CLOSED_INVOICE_DAYS, Connector, ConnectorError, OpenItems, OutboundPolicy, ReadRequest, Result,
+    describe_party_count, find_parties, read_until_stable, subtract_days,
+};
 
 /// How to reach a Tryton server. It has no `Debug`, so that no log can have the password.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -101,19 +96,6 @@ impl Tryton {
         Ledger::read(&self.session, self.first_dates.0, self.first_dates.1)
     }
 
-    /// Reads the ledger until two readings are equal, because one takes several transactions.
-    fn read_stable_ledger(&self) -> Result<Ledger> {
-        let mut previous = None;
-        for _ in 0..MAX_READ_COUNT {
-            let ledger = self.read_ledger()?;
-            if previous.as_ref() == Some(&ledger) {
-                return Ok(ledger);
-            }
-            previous = Some(ledger);
-        }
-        Err(ConnectorError(format!("the books have changed during each of {MAX_READ_COUNT} readings")))
-    }
-
     /// Returns the last day whose bank statements the books show as booked: the end of a closed period, or the day before
     /// the last receipt. Only a statement tells of a receipt, whereas a firm may book its own transfers at once.
     fn find_proven_day(&self, today: Date) -> Result<Option<Date>> {
@@ -139,15 +121,8 @@ impl Tryton {
         booking: &Booking,
         line: &BookingLine,
     ) -> Result<[u64; 2]> {
-        let has_code = |party: &&Party| {
-            let mut codes = party.name.iter().chain([&party.code]);
-            codes.any(|text| booking.account_code.as_ref().is_some_and(|code| is_equal_ignoring_case(code, text)))
-        };
-        let has_name = |party: &&Party| party.name.as_ref().is_some_and(|name| is_same_firm(name, &booking.peer_name));
-        let mut ids = Vec::from_iter(parties.iter().filter(has_code).map(|party| party.id));
-        if ids.is_empty() {
-            ids.extend(parties.iter().filter(has_name).map(|party| party.id));
-        }
+        let parties = find_parties(parties, booking, |party| [party.name.as_ref(), Some(&party.code)]);
+        let ids = Vec::from_iter(parties.iter().map(|party| party.id));
         let key = Some(get_number_key(&line.document_number));
         let invoice = ledger.invoices.iter().filter(|invoice| ids.contains(&invoice.party.id)).rfind(|invoice| {
             invoice.get_direction() == line.direction && invoice.get_number().map(get_number_key) == key
@@ -169,11 +144,7 @@ impl Tryton {
                     id,
                 ])
             }
-            _ => Err(ConnectorError(format!(
-                "{} parties match {:?}; give its trustline the code of its party as the account code",
-                ids.len(),
-                booking.peer_name
-            ))),
+            _ => Err(ConnectorError(describe_party_count(ids.len(), booking))),
         }
     }
 
@@ -274,16 +245,11 @@ fn group_set_off_lines(ledger: &Ledger) -> BTreeMap<&str, Vec<&Line>> {
 
 impl Connector for Tryton {
     fn read_books(&mut self, request: &ReadRequest) -> Result<Books> {
-        if request.format.default_currency.as_ref() != Some(&self.currency) {
-            return Err(ConnectorError(format!("the company's currency {} is not that of this firm", self.currency)));
-        }
+        request.check_currency(&self.currency)?;
         // The evidence precedes the ledger, which therefore has all that it proves.
-        let proven_day =
-            self.find_proven_day(request.today)?.min(Some(subtract_days(request.today, request.posting_delay_days)));
-        let oldest_day = subtract_days(request.today, UNPROVEN_AGE_DAYS);
-        let posted_through = proven_day.max(request.posted_through).map_or(oldest_day, |day| day.max(oldest_day));
+        let posted_through = request.select_posted_day(self.find_proven_day(request.today)?);
         self.first_dates = (request.first_booking_date, subtract_days(posted_through, CLOSED_INVOICE_DAYS));
-        let ledger = self.read_stable_ledger()?;
+        let ledger = read_until_stable(|| self.read_ledger().map(Some))?;
         let ledger = self.ledger.insert(ledger);
         let booked_lines =
             ledger.lines.values().filter(|line| line.is_posted()).filter_map(|line| ledger.convert_line(line));

@@ -3,7 +3,7 @@
 //! Each entry carries a *reference*: the notice's number and the last log entry that it covers. So the books alone say
 //! what is booked, whatever this node's disk has lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jiff::civil;
@@ -32,6 +32,12 @@ pub struct BookingLine {
     pub amount: Amount,
 }
 
+impl BookingLine {
+    fn get_key(&self) -> (u8, &str) {
+        (self.direction as u8, &self.document_number)
+    }
+}
+
 /// A notice, or its rest, that the books lack.
 #[derive(Clone, Debug)]
 pub struct Booking {
@@ -51,7 +57,7 @@ pub struct Booking {
 pub struct BookingPlan {
     /// For every trustline, the last entry through which all set-offs are booked.
     pub sequences: BTreeMap<TrustlineId, u64>,
-    /// A later set-off is booked too, so no statement can describe the books.
+    /// A later set-off or a part of one is booked too, so no statement can describe the books.
     pub has_gap: bool,
     /// The notices of ended days that the books lack, in the order of each log.
     pub bookings: Vec<Booking>,
@@ -65,7 +71,7 @@ pub struct BookingPlan {
 pub fn sum_lines<'a>(lines: impl IntoIterator<Item = &'a BookingLine>) -> BTreeMap<(u8, &'a str), Amount> {
     let mut sums = BTreeMap::new();
     for line in lines {
-        *sums.entry((line.direction as u8, line.document_number.as_str())).or_default() += line.amount;
+        *sums.entry(line.get_key()).or_default() += line.amount;
     }
     sums.retain(|_, sum| *sum != Amount::ZERO);
     sums
@@ -82,11 +88,13 @@ pub fn parse_reference(reference: &str) -> Option<(&str, u64)> {
 
 impl SetOffExports {
     /// Compares the `booked` lines with the logs, and fails if they differ from a notice. Exports of files count as booked.
+    /// With `has_separate_lines`, a notice's lines that have no entry at all are still to be booked.
     pub fn plan_bookings(
         &self,
         snapshot: &Snapshot,
         ledger: &dyn LedgerReader,
         booked: &[BookingLine],
+        has_separate_lines: bool,
         now: Time,
     ) -> Result<BookingPlan, ReportError> {
         let is_settled = |export: &&SetOffExport| !export.is_read_back || export.exported_at + READ_BACK_DURATION < now;
@@ -120,12 +128,15 @@ impl SetOffExports {
                     let first_sequence = notice.get_first_sequence().max(last_sequence + 1);
                     last_sequence = part.map_or(notice_end, |(end, _)| end);
                     let row = notice.read_part(&snapshot.connection, first_sequence, last_sequence)?;
-                    let (lines, date) = (read_lines(&mut reader, &row)?, to_civil_date(row.date));
+                    let (mut lines, date) = (read_lines(&mut reader, &row)?, to_civil_date(row.date));
                     plan.first_date = plan.first_date.map(|first_date| first_date.min(date));
                     if let Some((_, booked_lines)) = part {
-                        check_lines(trustline, booked_lines, &lines)?;
-                        plan.has_gap |= !is_complete;
-                    } else if !sum_lines(&lines).is_empty() {
+                        let keys = BTreeSet::from_iter(booked_lines.iter().map(|line| line.get_key()));
+                        let is_booked = |line: &mut BookingLine| !has_separate_lines || keys.contains(&line.get_key());
+                        check_lines(trustline, booked_lines, &Vec::from_iter(lines.extract_if(.., is_booked)))?;
+                        plan.has_gap |= !is_complete || !sum_lines(&lines).is_empty();
+                    }
+                    if !sum_lines(&lines).is_empty() {
                         is_complete = false;
                         if row.date < get_first_provisional_date(now) {
                             self.check_assumed_payments(trustline)?;

@@ -4,8 +4,9 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use sinbrook_client::api::ErrorBody;
-use sinbrook_service::connector::{ConnectorRequest, ConnectorStatus};
-use utoipa::IntoParams;
+use sinbrook_service::ServiceError;
+use sinbrook_service::connector::{ConnectorRequest, ConnectorStatus, XeroAuthorization};
+use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -19,8 +20,16 @@ struct RunQuery {
     confirm: bool,
 }
 
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct XeroAuthorizationRequest {
+    /// That of your Xero app.
+    client_id: String,
+}
+
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new().routes(routes!(get_connector, put_connector, remove_connector)).routes(routes!(run_connector))
+    let router = OpenApiRouter::new().routes(routes!(get_connector, put_connector, remove_connector));
+    router.routes(routes!(run_connector)).routes(routes!(start_xero_authorization))
 }
 
 /// Get the connector and its last run
@@ -40,6 +49,15 @@ async fn put_connector(
     Json(request): Json<ConnectorRequest>,
 ) -> JsonResult<ConnectorStatus> {
     Ok(Json(service.set_connector(request).await?))
+}
+
+/// Start a sign-in to Xero
+///
+/// It changes nothing. Open `url` in a browser, and then connect Xero with the address at which that ends.
+#[utoipa::path(post, path = "/v1/connector/xero-authorization", tag = "books", request_body = XeroAuthorizationRequest,
+    responses((status = 200, body = XeroAuthorization)))]
+async fn start_xero_authorization(Json(request): Json<XeroAuthorizationRequest>) -> JsonResult<XeroAuthorization> {
+    Ok(Json(XeroAuthorization::new(&request.client_id).map_err(ServiceError::invalid)?))
 }
 
 /// Remove the connector and its credentials

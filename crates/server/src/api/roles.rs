@@ -35,7 +35,7 @@ const ROUTES: [(Role, Method, &str); 11] = [
         "/v1/accounts/import /v1/backup /v1/confirm-date /v1/invitations /v1/invitations/accept /v1/invitations/preview \
          /v1/key/replace /v1/logins /v1/logins/{name}/reset /v1/recovery/phrase /v1/trustlines/batch \
          /v1/trustlines/{id}/close /v1/trustlines/{id}/consent /v1/trustlines/{id}/reopen /v1/supplier-accounts/batch \
-         /v1/connector/run",
+         /v1/connector/run /v1/connector/xero-authorization",
     ),
     (
         Role::Owner,
