@@ -77,6 +77,8 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 }
 
 /// Issue an invoice
+///
+/// A queued invoice can still be refused. A set-off against opposite invoices follows a round trip later.
 #[utoipa::path(post, path = "/v1/invoices", tag = "documents", request_body = InvoiceRequest, responses(
     (status = 201, description = "Both ends have saved it", body = Receipt),
     (status = 200, description = "An earlier request saved it", body = Receipt),
@@ -92,7 +94,8 @@ async fn post_invoice(
 
 /// Issue up to 1,000 invoices
 ///
-/// They are applied in order on each trustline. One that is refused does not affect the others.
+/// They are applied in order on each trustline. One that is refused does not affect the others. The answer takes at most
+/// about 2 s, even if a peer is silent. Each trustline in a batch costs a commit at the peer, so sort a long list by trustline.
 #[utoipa::path(post, path = "/v1/invoices/batch", tag = "documents", request_body = Batch<InvoiceRequest>,
     responses((status = 200, body = Batch<BatchResult<Receipt>>)))]
 async fn post_invoices(

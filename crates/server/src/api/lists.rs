@@ -176,7 +176,8 @@ async fn list_attention(
 /// Read the change feed
 ///
 /// It has every entry that both ends have saved, once, and in log order within each trustline. `limit` applies to the
-/// entries and to the refusals separately.
+/// entries and to the late refusals separately. The cursor is never null, and survives restarts. After `cursor_expired`,
+/// read from the start, and skip each `trustline_id` and `sequence` that you have seen.
 #[utoipa::path(get, path = "/v1/changes", tag = "books", params(PageQuery), responses(
     (status = 200, body = FeedPage),
     (status = 410, description = "`cursor_expired`: a rebuild changed the entries before the cursor", body = ErrorBody)))]

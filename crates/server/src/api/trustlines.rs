@@ -46,6 +46,8 @@ async fn get_trustline(State(service): ServiceState, Path(id): Path<TrustlineId>
 }
 
 /// List the entries that both ends have written durably, oldest first
+///
+/// The log is equal at both ends, and never changes. Skip the kinds that you do not know.
 #[utoipa::path(get, path = "/v1/trustlines/{id}/entries", tag = "trustlines",
     params(("id" = String, Path), PageQuery), responses(
     (status = 200, body = Page<LogEntry>),
