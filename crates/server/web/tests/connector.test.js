@@ -25,6 +25,9 @@ test("connects a directory, shows an error and a success, and removes it", async
   };
   await runWithExport("B-1,M-1,12");
   await mill.waitForText(".error", "may be cut off");
+  await mill.openSection("Home");
+  await mill.clickButton("Review", mill.getRow("Needs attention", "connector"));
+  await mill.waitForText(".error", "may be cut off");
   await runWithExport("B-1,M-1,1200", "");
   await mill.waitForText("dt", "Payments recorded up to");
   assert.equal((await mill.node.getTrustline(id)).balance, "1200.00");

@@ -30,15 +30,19 @@ export class TestNode {
   static #count = 0;
   /** @type {import("node:child_process").ChildProcess | undefined} */
   #process;
+  /** @type {NodeJS.ProcessEnv} */
+  #environment;
   directory = mkdtempSync(join(tmpdir(), "sinbrook-"));
   #directoryArguments = ["--data-directory", join(this.directory, "node")];
 
   /**
    * @param {string} name
    * @param {Record<string, string | true>} initOptions Options of `sinbrook init`, with true for a flag.
+   * @param {Record<string, string>} variables Additions to the environment of the node and of its commands.
    */
-  constructor(name, initOptions = {}) {
+  constructor(name, initOptions = {}, variables = {}) {
     this.name = name;
+    this.#environment = { ...process.env, ...variables };
     const address = `127.${(process.pid >> 8) & 255}.${process.pid & 255}.${++TestNode.#count}:0`;
     const listenOption = initOptions["--no-listen"] ? {} : { "--listen-address": address };
     const options = { "--name": name, "--currency": "EUR", "--api-address": address, ...listenOption, ...initOptions };
@@ -54,12 +58,13 @@ export class TestNode {
 
   /** @param {string[]} commandArguments */
   runCommand(...commandArguments) {
-    return execFileSync(BINARY, [...commandArguments, ...this.#directoryArguments], { encoding: "utf8" }).trim();
+    const allArguments = [...commandArguments, ...this.#directoryArguments];
+    return execFileSync(BINARY, allArguments, { encoding: "utf8", env: this.#environment }).trim();
   }
 
   async start() {
     const runArguments = ["run", "--supervised", "--log-level", "error", ...this.#directoryArguments];
-    this.#process = spawn(BINARY, runArguments, { stdio: ["ignore", "ignore", "inherit"] });
+    this.#process = spawn(BINARY, runArguments, { stdio: ["ignore", "ignore", "inherit"], env: this.#environment });
     await waitUntil(`${this.name} answers`, () => fetch(new URL("/health", this.link)));
   }
 

@@ -3,7 +3,7 @@
 import { createDateButton, createRestoreButton } from "../actions/clearing.js";
 import { createAcceptanceButton } from "../actions/keys.js";
 import { createLimitsButton } from "../actions/trustlines.js";
-import { getJson, MAX_PAGE_SIZE } from "../api.js";
+import { getJson, isOwner, MAX_PAGE_SIZE } from "../api.js";
 import { downloadFile } from "../components/download.js";
 import { createTaskButton, createWriteButton } from "../components/form.js";
 import { createTrustlineLink } from "../components/list.js";
@@ -39,9 +39,9 @@ function createItemButton({ kind, trustline_id }) {
   if (kind === "restored") return createRestoreButton();
   if (kind === "unconfirmed_documents") return createRestoreButton("Send the queued documents");
   if (kind === "wrong_clock") return createDateButton();
-  if (kind === "outdated_source" || kind === "failed_connector") {
-    return createWriteButton("Import", () => location.assign("#/import"));
-  }
+  if (kind === "outdated_source") return createWriteButton("Import", () => location.assign("#/import"));
+  if (kind === "failed_connector")
+    return isOwner() && createButton("Review", () => location.assign("#/import/connector"));
   if (kind === "changed_bank_details") return createButton("Review", () => location.assign("#/pay"));
   if (!trustline_id) return false;
   if (kind === "unproven_invoices") return createAcceptanceButton(trustline_id);

@@ -9,8 +9,11 @@ import { createConnectorPanel } from "./connector.js";
 import { createInvoiceImport } from "./invoices.js";
 import { createSourceCard } from "./source.js";
 
-/** @param {string} [tab] "firms" starts with that tab. */
-export function createImportView(tab) {
+/** The owner's tabs that a URL can name. @type {Record<string, string>} */
+const TAB_LABELS = { firms: "Firms and limits", connector: "Connector" };
+
+/** @param {string} [tab] The first tab's key in `TAB_LABELS`. */
+export function createImportView(tab = "") {
   const panels = {
     Invoices: createInvoiceImport,
     "Bank statement": createBankImport,
@@ -19,6 +22,6 @@ export function createImportView(tab) {
   return [
     createPageHeading("Import"),
     createSourceCard(),
-    createTabs(panels, tab === "firms" && isOwner() ? "Firms and limits" : undefined),
+    createTabs(panels, isOwner() && Object.hasOwn(TAB_LABELS, tab) ? TAB_LABELS[tab] : undefined),
   ];
 }
