@@ -125,6 +125,11 @@ export async function getJson(path, query = {}) {
   return (await sendRequest("GET", path, query, { signal: AbortSignal.timeout(READ_TIMEOUT_MS) })).json();
 }
 
+/** Returns an id with which a repeated request has no second effect. `crypto.randomUUID` needs a secure context. */
+export function generateRequestId() {
+  return crypto.getRandomValues(new Uint32Array(4)).join("-");
+}
+
 /** @param {() => Promise<boolean>} isDone It may fail while the node restarts. */
 export async function waitUntil(isDone) {
   const deadline = Date.now() + READ_TIMEOUT_MS;

@@ -3,7 +3,8 @@
 mod sources;
 
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{FromRequestParts, State};
+use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 use serde::Deserialize;
@@ -14,7 +15,7 @@ use sinbrook_formats::import::{
 };
 use sinbrook_reconciliation::import::{ImportOptions, ImportReport};
 use sinbrook_service::ServiceError;
-use utoipa::IntoParams;
+use utoipa::{IntoParams, IntoResponses};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -38,12 +39,41 @@ struct RemovedQuery {
     set_offs_booked: bool,
 }
 
-impl RemovedQuery {
-    fn check_unused(self) -> Result<(), ApiError> {
-        let message = "settle, release and set_offs_booked are removed: import a complete export with posted_through \
-                       and set_offs_through, which overwrites the open amounts";
-        if self.settle || self.release || self.set_offs_booked { Err(ApiError::bad_request(message)) } else { Ok(()) }
+/// The parameters of both routes of imports.
+struct ImportParameters {
+    dry_run: bool,
+    format: FormatOptions,
+    options: ImportOptions,
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for ImportParameters {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
+        let Query(PreviewQuery { dry_run }) = Query::from_request_parts(parts, state).await?;
+        let Query(format) = Query::from_request_parts(parts, state).await?;
+        let Query(options) = Query::from_request_parts(parts, state).await?;
+        let Query(removed) = Query::<RemovedQuery>::from_request_parts(parts, state).await?;
+        if removed.settle || removed.release || removed.set_offs_booked {
+            return Err(ApiError::bad_request(
+                "settle, release and set_offs_booked are removed: import a complete export with posted_through and \
+                 set_offs_through, which overwrites the open amounts",
+            ));
+        }
+        Ok(Self { dry_run, format, options })
     }
+}
+
+/// Describes the refusals of both routes in the OpenAPI document.
+#[derive(IntoResponses)]
+#[expect(dead_code, reason = "only its description is used")]
+enum ImportRefusal {
+    /// `needs_confirmation`: the preview has `concerns`
+    #[response(status = 409)]
+    Unconfirmed(ErrorBody),
+    /// `invalid`, `unconfirmed_layout`, `unconfirmed_side` or `needs_attestation`
+    #[response(status = 422)]
+    Invalid(ErrorBody),
 }
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
@@ -57,21 +87,15 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 /// source `books`, it overwrites the open amounts on every trustline. A malformed or ambiguous file changes nothing.
 /// Otherwise each document has its own result, and a repeat is harmless.
 #[utoipa::path(post, path = "/v1/imports", tag = "documents", params(PreviewQuery, FormatOptions, ImportOptions),
-    request_body(content = String, content_type = "application/octet-stream"), responses(
-    (status = 200, body = ImportReport),
-    (status = 409, description = "`needs_confirmation`: the preview has `concerns`", body = ErrorBody),
-    (status = 422, description = "`invalid`, `unconfirmed_layout`, `unconfirmed_side` or `needs_attestation`", body = ErrorBody)))]
+    request_body(content = String, content_type = "application/octet-stream"),
+    responses((status = 200, body = ImportReport), ImportRefusal))]
 async fn post_import(
     State(state): State<AppState>,
-    Query(preview): Query<PreviewQuery>,
-    Query(format): Query<FormatOptions>,
-    Query(options): Query<ImportOptions>,
-    Query(removed): Query<RemovedQuery>,
+    ImportParameters { dry_run, format, options }: ImportParameters,
     body: Body,
 ) -> Result<Response, ApiError> {
-    removed.check_unused()?;
     let file = parse_body(&state, body, format, |bytes, format| Ok(parse_file(bytes, format)?)).await?;
-    let mut reports = state.service.import_files(vec![file], options, preview.dry_run).await?;
+    let mut reports = state.service.import_files(vec![file], options, dry_run).await?;
     // A long report would hold up the thread that serves all requests.
     Ok(state.service.run_file_task(move || Json(reports.pop()).into_response()).await?)
 }
@@ -82,22 +106,16 @@ async fn post_import(
 /// together. A name in `columns` applies to the files that have it. The limits of size apply to their sum.
 #[utoipa::path(post, path = "/v1/imports/batch", tag = "documents",
     params(FileSizesQuery, PreviewQuery, FormatOptions, ImportOptions),
-    request_body(content = String, content_type = "application/octet-stream"), responses(
-    (status = 200, body = Batch<ImportReport>),
-    (status = 409, description = "`needs_confirmation`: the preview has `concerns`", body = ErrorBody),
-    (status = 422, description = "`invalid`, `unconfirmed_layout`, `unconfirmed_side` or `needs_attestation`", body = ErrorBody)))]
+    request_body(content = String, content_type = "application/octet-stream"),
+    responses((status = 200, body = Batch<ImportReport>), ImportRefusal))]
 async fn post_imports(
     State(state): State<AppState>,
     Query(file_sizes): Query<FileSizesQuery>,
-    Query(preview): Query<PreviewQuery>,
-    Query(format): Query<FormatOptions>,
-    Query(options): Query<ImportOptions>,
-    Query(removed): Query<RemovedQuery>,
+    ImportParameters { dry_run, format, options }: ImportParameters,
     body: Body,
 ) -> Result<Response, ApiError> {
-    removed.check_unused()?;
     let files = parse_body(&state, body, format, move |bytes, format| parse_files(bytes, &file_sizes, format)).await?;
-    let items = state.service.import_files(files, options, preview.dry_run).await?;
+    let items = state.service.import_files(files, options, dry_run).await?;
     Ok(state.service.run_file_task(move || Json(Batch { items }).into_response()).await?)
 }
 

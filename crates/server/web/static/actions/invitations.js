@@ -1,6 +1,6 @@
 // Dialogs that open trustlines.
 
-import { getAccess, getJson, isOwner, sendJson } from "../api.js";
+import { generateRequestId, getAccess, getJson, isOwner, sendJson } from "../api.js";
 import {
   createOwnerActionButton,
   createOwnerFormButton,
@@ -67,8 +67,7 @@ async function openInviteDialog() {
   ];
   const note = "The other firm sees your name and these terms before it accepts.";
   const details = createNote(set_off_clause);
-  // With it, sending the form again makes no second invitation. `crypto.randomUUID` needs a secure context.
-  const request_id = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const request_id = generateRequestId();
   openFormDialog(
     { title: "Invite a firm", note, details, fields, submitLabel: "Create invitation" },
     async (values) => {

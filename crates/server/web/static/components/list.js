@@ -1,7 +1,7 @@
 // Tables with search, filters and pages.
 
 import { getJson } from "../api.js";
-import { createBox, createButton, createElement } from "../dom.js";
+import { createBadge, createBox, createButton, createElement } from "../dom.js";
 import { formatAmount, formatCurrencySuffix, formatFirm, formatKeyword } from "../format.js";
 import { createOptions } from "./fields.js";
 import { createLiveRegion, refreshRegions } from "./live-region.js";
@@ -37,21 +37,23 @@ export function createApiLoader(path, fixedQuery = {}) {
 }
 
 /**
- * Returns a loader that searches, filters and pages `items` in the browser. A filter names a property.
- * @template {Record<string, unknown>} T
+ * Returns a list that searches, filters and pages `items` in the browser. A filter names a property.
+ * @template {object} T
  * @param {T[]} items
  * @param {(item: T) => unknown[]} listSearchTexts
+ * @param {Omit<ListOptions<NoInfer<T>>, "load">} options
  */
-export function createArrayLoader(items, listSearchTexts) {
-  return async (/** @type {import("../api.js").Query} */ { search, cursor, limit, ...filters }) => {
+export function createArrayList(items, listSearchTexts, options) {
+  const load = async (/** @type {import("../api.js").Query} */ { search, cursor, limit, ...filters }) => {
     const isMatch = (/** @type {T} */ item) =>
-      Object.entries(filters).every(([name, value]) => !value || item[name] === value) &&
+      Object.entries(filters).every(([name, value]) => !value || Reflect.get(item, name) === value) &&
       (!search || listSearchTexts(item).join(" ").toLowerCase().includes(String(search).toLowerCase()));
     const matches = items.filter(isMatch);
     const start = Number(cursor ?? 0);
     const end = start + Number(limit);
     return { items: matches.slice(start, end), next_cursor: end < matches.length ? String(end) : null };
   };
+  return createList({ load, ...options });
 }
 
 /** @param {{trustline_id: string, peer_name: string, account_code?: string | null}} firm */
@@ -66,6 +68,9 @@ export function createTrustlineLink(firm) {
 export function listFirmColumns(trustlineId) {
   return trustlineId ? [] : [{ title: "Firm", render: createTrustlineLink }];
 }
+
+/** @type {Column<{state: string}>} */
+export const STATE_COLUMN = { title: "State", render: ({ state }) => createBadge(state) };
 
 /**
  * @template {string} Name

@@ -4,14 +4,15 @@ import { getJson, isOwner, MAX_PAGE_SIZE, sendJson } from "../api.js";
 import { createOwnerActionButton, createOwnerFormButton, openFormDialog } from "../components/form.js";
 import {
   createApiLoader,
-  createArrayLoader,
+  createArrayList,
   createButtonColumn,
   createList,
   listFirmColumns,
+  STATE_COLUMN,
 } from "../components/list.js";
 import { createLiveRegion } from "../components/live-region.js";
 import { showToast } from "../components/toast.js";
-import { createBadge, createBox, createCard, createFacts, createNote } from "../dom.js";
+import { createBox, createCard, createFacts, createNote } from "../dom.js";
 import { formatCount, formatFirm } from "../format.js";
 
 /** @import { BankDetails, SupplierAccount } from "#api" */
@@ -66,7 +67,7 @@ function listAccountButtons(account) {
 /** @type {import("../components/list.js").Column<SupplierAccount>[]} */
 const ACCOUNT_COLUMNS = [
   ...listFirmColumns(),
-  { title: "State", render: ({ state }) => createBadge(state) },
+  STATE_COLUMN,
   {
     title: "Account",
     style: "prose",
@@ -79,14 +80,10 @@ async function openBulkApproval() {
   /** @type {import("../api.js").Page<SupplierAccount>} */
   const { items: accounts } = await getJson("/v1/supplier-accounts", { state: "new", limit: MAX_PAGE_SIZE });
   if (accounts.length === 0) return showToast("unchanged", "No first account awaits approval.");
-  const load = createArrayLoader(
-    accounts.map((account) => ({ ...account })),
-    (account) => [formatFirm(account)],
-  );
   const content = {
     title: `Approve ${formatCount(accounts.length, "first account")}`,
     note: FRAUD_NOTE,
-    details: createList({ load, columns: ACCOUNT_COLUMNS }),
+    details: createArrayList(accounts, (account) => [formatFirm(account)], { columns: ACCOUNT_COLUMNS }),
     fields: [{ ...CONFIRMATION_FIELD, label: "I have confirmed each of them" }],
     submitLabel: "Approve",
   };

@@ -3,7 +3,13 @@
 import { createCopyButton } from "../actions/invitations.js";
 import { getAccess, getJson, isOwner, sendJson, sendRequest, startSession } from "../api.js";
 import { createActionButton, createFormButton, openFormDialog, openInfoDialog } from "../components/form.js";
-import { createApiLoader, createButtonColumn, createList, createTrustlineLink } from "../components/list.js";
+import {
+  createApiLoader,
+  createButtonColumn,
+  createList,
+  createTrustlineLink,
+  STATE_COLUMN,
+} from "../components/list.js";
 import { showToast } from "../components/toast.js";
 import {
   createBadge,
@@ -74,7 +80,7 @@ const LOGIN_COLUMNS = [
   { title: "Name", render: ({ name }) => name },
   { title: "Kind", render: ({ kind }) => formatKeyword(kind) },
   { title: "Role", render: ({ role }) => ROLE_FIELD.choices?.[role] },
-  { title: "State", render: ({ state }) => createBadge(state) },
+  STATE_COLUMN,
   createButtonColumn(listLoginButtons),
 ];
 

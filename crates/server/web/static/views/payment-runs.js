@@ -1,6 +1,6 @@
 // The payment run: the due bills, the file for the bank, and the earlier runs.
 
-import { canWrite, getJson, sendJson } from "../api.js";
+import { canWrite, generateRequestId, getJson, sendJson } from "../api.js";
 import { downloadFile } from "../components/download.js";
 import {
   createActionButton,
@@ -12,19 +12,20 @@ import {
 import {
   createAmountColumn,
   createApiLoader,
-  createArrayLoader,
+  createArrayList,
   createButtonColumn,
   createList,
   listFirmColumns,
+  STATE_COLUMN,
 } from "../components/list.js";
 import { showToast } from "../components/toast.js";
 import {
-  createBadge,
   createBox,
   createCard,
   createElement,
   createErrorMessage,
   createFigure,
+  createNote,
   createPageHeading,
   replaceChildren,
 } from "../dom.js";
@@ -82,9 +83,7 @@ function createBillLines({ bills }) {
  */
 function createSupplierList(suppliers, ...otherColumns) {
   const items = suppliers.map((item) => ({ ...item, bills_shown: sumLeftOut(item.bills) > 0n ? "left_out" : "" }));
-  /** @type {import("../components/list.js").ListOptions<SupplierBills>} */
-  const options = {
-    load: createArrayLoader(items, (item) => [formatFirm(item), ...item.bills.map(({ number }) => number)]),
+  return createArrayList(items, (item) => [formatFirm(item), ...item.bills.map(({ number }) => number)], {
     columns: [
       ...listFirmColumns(),
       { title: "Bills", style: "prose", render: createBillLines },
@@ -99,8 +98,7 @@ function createSupplierList(suppliers, ...otherColumns) {
     ],
     emptyText: "No bill is due by that day.",
     filters: { bills_shown: { "": "All suppliers", left_out: "With bills left out" } },
-  };
-  return createList(options);
+  });
 }
 
 /**
@@ -140,7 +138,7 @@ function listPreviewNodes(due_by, suppliers, show) {
     const checked = !skippedIds.has(trustline_id);
     return createElement("input", { type: "checkbox", "aria-label": `Include ${peer_name}`, checked, change });
   };
-  const request_id = crypto.getRandomValues(new BigUint64Array(2)).join("-");
+  const request_id = generateRequestId();
   const makeRun = async (/** @type {Values} */ { execution_date, format }) => {
     const selection = listSelected().map(({ trustline_id, amount }) => ({ trustline_id, max_amount: amount }));
     /** @type {import("#api").RunResult} */
@@ -219,22 +217,22 @@ async function showPayments(id) {
   const columns = [
     { title: "Firm", render: formatFirm },
     { title: "Reference", render: ({ reference }) => reference },
-    { title: "State", render: ({ state }) => createBadge(state) },
+    STATE_COLUMN,
     createAmountColumn("Amount", "amount"),
     createButtonColumn(({ state, reference }) => [state === "announced" && createCancelButton(id, reference)]),
   ];
-  const load = createArrayLoader(
-    payments.map((item) => ({ ...item })),
-    (item) => [formatFirm(item), item.reference],
-  );
-  openInfoDialog(`Run ${id}`, [createList({ load, columns, emptyText: "It has no payments." })]);
+  const list = createArrayList(payments, (item) => [formatFirm(item), item.reference], {
+    columns,
+    emptyText: "It has no payments.",
+  });
+  openInfoDialog(`Run ${id}`, [list]);
 }
 
 /** @type {Column<RunSummary>[]} */
 const RUN_COLUMNS = [
   { title: "Run", style: "nowrap", render: ({ id }) => id },
   { title: "Made", render: ({ created_at }) => formatTime(created_at) },
-  { title: "State", render: ({ state }) => createBadge(state) },
+  STATE_COLUMN,
   createAmountColumn("Total", "total"),
   createButtonColumn(({ id, state, payment_count }) => [
     ...["xml", "csv"].map(
@@ -250,7 +248,11 @@ export function createPaymentRunView() {
   return [
     createPageHeading("Payment run"),
     createDueBillsCard(),
-    createCard("Earlier runs", runs),
+    createCard(
+      "Earlier runs",
+      createNote("A run stays ready after the bank has paid it. Send each file only once."),
+      runs,
+    ),
     createSupplierAccountsCard(),
     createOwnAccountCard(),
   ];

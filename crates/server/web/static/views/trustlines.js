@@ -10,6 +10,7 @@ import {
   createButtonColumn,
   createList,
   createTrustlineLink,
+  STATE_COLUMN,
 } from "../components/list.js";
 import { createAge, createLiveRegion } from "../components/live-region.js";
 import { createBadge, createBox, createCard, createElement, createNote, createPageHeading } from "../dom.js";
@@ -90,7 +91,7 @@ const INVITATION_COLUMNS = [
   createAmountColumn(getLabel("granted_limit"), "granted_limit"),
   createAmountColumn(getLabel("accepted_limit"), "accepted_limit"),
   { title: "Expires", render: ({ expires_at }) => formatTime(expires_at) },
-  { title: "State", render: ({ state }) => createBadge(state) },
+  STATE_COLUMN,
   { title: "Note", style: "prose", render: ({ message }) => message },
   createButtonColumn(({ id, state, received, invitation }) => [
     invitation && createCopyButton(formatInvitation(invitation)),

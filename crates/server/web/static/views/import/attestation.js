@@ -1,7 +1,7 @@
 // What the owner confirms before a file of invoices is posted: its side, its attestation and its concerns.
 
 import { createForm } from "../../components/form.js";
-import { createAmountColumn, createArrayLoader, createList, createTrustlineLink } from "../../components/list.js";
+import { createAmountColumn, createArrayList, createTrustlineLink } from "../../components/list.js";
 import { createBadge, createBox, createElement, createNote } from "../../dom.js";
 import { formatAmount } from "../../format.js";
 import { describeError, formatSentence } from "../../labels.js";
@@ -81,10 +81,6 @@ export function renderSummary({ accounts, attestation, concerns }) {
   ];
   const isUnchanged = (/** @type {AccountChange} */ account) => Number(account.old_balance === account.new_balance);
   const sortedAccounts = accounts.toSorted((first, second) => isUnchanged(first) - isUnchanged(second));
-  const load = createArrayLoader(
-    sortedAccounts.map((account) => ({ ...account })),
-    ({ peer_name }) => [peer_name],
-  );
   const lastExport = attestation?.set_off_export ? describeExport(attestation.set_off_export) : "None";
   return [
     ...concerns.map((concern) => createBox("warning-message", formatSentence(concern))),
@@ -95,7 +91,7 @@ export function renderSummary({ accounts, attestation, concerns }) {
       createElement(
         "section",
         { "aria-label": "Balances" },
-        createList({ load, columns, emptyText: "No firm matches." }),
+        createArrayList(sortedAccounts, ({ peer_name }) => [peer_name], { columns, emptyText: "No firm matches." }),
       ),
   ];
 }

@@ -1,6 +1,6 @@
 // The rows of a preview or a result, with a count and a total for each state.
 
-import { createArrayLoader, createButtonColumn, createList } from "../../components/list.js";
+import { createArrayList, createButtonColumn, STATE_COLUMN } from "../../components/list.js";
 import { createBadge, createBox } from "../../dom.js";
 import { formatCents, formatCount, formatCurrencySuffix, formatFirm, formatKeyword } from "../../format.js";
 import { describeError, formatSentence } from "../../labels.js";
@@ -70,11 +70,10 @@ export function renderResults({ rows, stateOrder, columns, listSearchTexts, getC
       sums.length > 0 && `, ${sums.join(" and ")}`,
     );
   });
-  const list = createList({
-    load: createArrayLoader(sortedRows, listSearchTexts),
+  const list = createArrayList(sortedRows, listSearchTexts, {
     columns: [
       ...columns,
-      { title: "State", render: ({ state }) => createBadge(state) },
+      STATE_COLUMN,
       {
         title: "Cause",
         style: "prose",
