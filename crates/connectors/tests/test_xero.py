@@ -351,13 +351,18 @@ def test_books_an_overpayment_after_the_lock_date_if_the_invoice_is_paid_too(pai
     pair.set_off_bill("B-1", "300")
     books.record_transfer("ACCREC", "M-1", 1000, lock_date)
     books.organisation["EndOfYearLockDate"] = lock_date
+    # A real overpayment of the same amount is on another account.
+    request = {"Type": "RECEIVE-OVERPAYMENT", "Contact": books.records["Contacts"][0], "Date": str(pair.network.today)}
+    item = {"Description": "Paid twice", "LineAmount": 300}
+    books.create_overpayment({**request, "BankAccount": {"AccountID": "bank"}, "LineItems": [item]})
     assert pair.mill.run_connector()["error"] is None
-    (overpayment,) = books.records["Overpayments"]
+    _, overpayment = books.records["Overpayments"]
     assert (overpayment["RemainingCredit"], overpayment["Date"]) == (300, lock_date + timedelta(days=1))
-    assert (sorted(dict(books.list_set_offs()).values()), pair.get_balance()) == (
-        [Decimal(-300), Decimal(300)],
-        Decimal(-300),
-    )
+    assert sorted(dict(books.list_set_offs()).values()) == [Decimal(-300), Decimal(300)]
+    assert pair.get_balance() == -600
+
+    books.update_record(overpayment, LineItems=[{"Description": "Contra"}])
+    assert "of 300.00 that may be it" in pair.mill.run_connector()["error"]
 
 
 def test_books_a_set_off_on_account_and_moves_it_to_a_later_invoice(pair: Pair) -> None:

@@ -82,7 +82,7 @@ class Books:
             {"AccountID": code.lower(), "Code": code, "Type": "BANK", "Status": "ACTIVE", "CurrencyCode": "EUR"}
             for code in [CLEARING_CODE, "BANK"]
         ]
-        resources = "Invoices CreditNotes Overpayments Prepayments Payments Contacts"
+        resources = "Invoices CreditNotes Overpayments Prepayments Payments Contacts BankTransactions"
         self.records: dict[str, list[Record]] = {"Accounts": accounts, **{name: [] for name in resources.split()}}
         self.organisation: Record = {"BaseCurrency": "EUR"}
         self.change_count = 0
@@ -145,7 +145,8 @@ class Books:
         (item,), name = request["LineItems"], self.find_record("Contacts", request["Contact"])["Name"]
         day, account = self.check_date(request["Date"]), self.find_record("Accounts", request["BankAccount"])
         fields = {"LineItems": [item], "BankAccount": account}
-        return self.add_document(request["Type"], name, "", item["LineAmount"], day, **fields)
+        overpayment = self.add_document(request["Type"], name, "", item["LineAmount"], day, **fields)
+        return self.add_record("BankTransactions", **overpayment)
 
     def create_allocation(self, overpayment_id: str, request: Record) -> Record:
         overpayment = self.find_record("Overpayments", {"OverpaymentID": overpayment_id})
@@ -183,7 +184,7 @@ class Books:
         overpayments = [
             (item["LineItems"][0]["Description"], item["Total"], item["Type"].startswith("RECEIVE"))
             for item in self.records["Overpayments"]
-            if "BankAccount" in item
+            if item.get("BankAccount", {}).get("Code") == CLEARING_CODE
         ]
         return [(text, amount if is_receipt else -amount) for text, amount, is_receipt in payments + overpayments]
 

@@ -28,7 +28,7 @@ use utoipa::ToSchema;
 use self::authorization::Grant;
 pub use self::authorization::XeroAuthorization;
 use self::ledger::{AUTHORISED_FILTER, Allocation, Ledger, format_date_filter};
-use self::records::{Contact, Document, Organisation, Payment, encode_amount};
+use self::records::{AccountLink, BankTransaction, Contact, Document, Organisation, Payment, encode_amount};
 use self::session::Session;
 use crate::{
     Books, CLOSED_INVOICE_DAYS, Connector, ConnectorError, OpenItems, OutboundPolicy, ReadRequest, Result,
@@ -134,13 +134,13 @@ impl Xero {
         let date_filter = format_date_filter(subtract_days(today, UNPROVEN_AGE_DAYS));
         let filter = format!(r#"PaymentType=="ACCRECPAYMENT" AND {AUTHORISED_FILTER} AND {date_filter}"#);
         let mut receipts: Vec<Payment> = self.list_records("Payments", &[("where", &filter)])?;
-        receipts.retain(|receipt| receipt.is_reconciled && !self.is_on_clearing_account(receipt));
+        receipts.retain(|receipt| receipt.is_reconciled && !self.is_clearing_account(&receipt.account));
         let receipt_day = receipts.iter().filter_map(|receipt| receipt.date).filter(|day| *day <= today).max();
         Ok(receipt_day.map(|day| subtract_days(day, 1)).max(self.lock_date.filter(|day| *day <= today)))
     }
 
-    fn is_on_clearing_account(&self, payment: &Payment) -> bool {
-        payment.account.id.as_ref() == Some(&self.clearing_account_id)
+    fn is_clearing_account(&self, account: &AccountLink) -> bool {
+        account.id.as_ref() == Some(&self.clearing_account_id)
     }
 
     /// Reads the ledger until two readings are equal. Returns it with the uptime at which the second has started.
@@ -156,13 +156,16 @@ impl Xero {
     /// Reads what the bookings from `first_date` on depend on.
     fn start_reading(&self, first_date: Date) -> Result<Reading> {
         let filter = format!("{AUTHORISED_FILTER} AND {}", format_date_filter(first_date));
-        let mut payments: Vec<Payment> = self.list_records("Payments", &[("where", &filter)])?;
+        let payments = self.list_records::<Payment>("Payments", &[("where", &filter)])?.into_iter();
+        let transactions = self.list_records::<BankTransaction>("BankTransactions", &[("where", &filter)])?.into_iter();
         let (ledger, started_at) = self.read_stable_ledger()?;
         let marked_ids = HashSet::<&String>::from_iter(ledger.list_booked_lines().map(|(id, _)| id));
-        payments.retain(|payment| self.is_on_clearing_account(payment) && !marked_ids.contains(&payment.id));
-        let payments = payments.into_iter().map(|payment| (payment.invoice.contact.id, payment.amount, payment.date));
-        let overpayments = ledger.overpayments.iter().filter(|item| item.is_open() && item.convert_to_line().is_none());
-        let overpayments = overpayments.map(|item| (item.contact.id.clone(), item.total, item.date));
+        let is_unmarked = |id: &String, link: &AccountLink| self.is_clearing_account(link) && !marked_ids.contains(id);
+        let payments = payments.filter(|item| is_unmarked(&item.id, &item.account));
+        let payments = payments.map(|item| (item.invoice.contact.id, item.amount, item.date));
+        let overpayments =
+            transactions.filter(|item| item.overpayment_id.iter().any(|id| is_unmarked(id, &item.bank_account)));
+        let overpayments = overpayments.map(|item| (item.contact.id, item.total, item.date));
         let new_lines = ledger.list_booked_lines().filter(|(id, _)| !self.known_ids.contains(*id));
         Ok(Reading {
             unmarked_records: payments.chain(overpayments).collect(),
@@ -194,7 +197,7 @@ impl Xero {
         };
         if reading.unmarked_records.iter().any(is_similar) {
             return fail(format!(
-                "Xero has a payment or an overpayment of {amount} that may be it; give it that reference, or remove it"
+                "the clearing account has a payment or an overpayment of {amount} that may be it; give it that reference, or remove it"
             ));
         }
         let account = json!({"AccountID": self.clearing_account_id});

@@ -92,6 +92,20 @@ pub(super) struct Payment {
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
+pub(super) struct BankTransaction {
+    #[serde(rename = "OverpaymentID")]
+    pub overpayment_id: Option<String>,
+    #[serde(default)]
+    pub contact: Contact,
+    pub bank_account: AccountLink,
+    #[serde(deserialize_with = "deserialize_date")]
+    pub date: Option<Date>,
+    #[serde(deserialize_with = "deserialize_amount")]
+    pub total: Amount,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
 pub(super) struct Organisation {
     pub base_currency: String,
     #[serde(default, deserialize_with = "deserialize_date")]
