@@ -63,7 +63,7 @@ If Xero takes over 3 minutes to execute a request, a duplicate is possible. The 
 A request with several payments is not documented as atomic, and overpayments need a second request. Deleting a partial notice was rejected, because the API
 has no operation that voids an overpayment. So each line is exactly one record, and the plan lists the lines that have no record at all. A deleted payment
 stays visible and counts as zero, which tells a reversal from an interruption. A line is never split into a payment and an overpayment, since half of it would look like an edit.
-A record without a reference but with the line's contact and amount stops the run. That covers an edited reference, and a filter that works differently than assumed.
+A record on the clearing account without a reference but with the line's contact and amount stops the run. That covers an edited reference, and a filter that works differently than assumed.
 
 **Paging.** Pages are offsets, so an invoice that leaves page 1 hides a row of page 2. `itemCount` misses a removal together with an addition.
 A removed row was seen in the first reading and is absent or has another `UpdatedDateUTC` in the second, so two equal readings are complete.
@@ -78,6 +78,8 @@ A wrong guess: the first test of refunds tried to set two credits off against ea
 ## The month in a browser
 `month.test.js` takes a firm through March on the page, with the fake as its books, and fails if an amount is typed. 1,866.71 of 5,448.15 of bills are set off.
 The rule of announced payments below showed again: a Friday's payment held the next Monday's invoice until Thursday, and the home page listed it as on its way.
+A test of a lost response failed in 5 of 252 repetitions under load: a scroll had put a button under the pointer, and the next refresh disabled it as a new one.
+A scroll now counts as aiming, and none of 94 repetitions failed.
 
 ## What the real Tryton server showed
 - Only administrators may run the wizard that reconciles lines, unless its action gets a group. Tests as `admin` would have hidden that.

@@ -88,6 +88,20 @@ test("ignores a click on a record that a refresh has just moved under the pointe
   assert.deepEqual(await countResults(), { recordCount: 4, writeCount: 0 });
 });
 
+test("accepts a click on a record that the user has scrolled under the pointer before a refresh", async () => {
+  const { page, buttons, clickInPlace, countResults } = await aimAtFirstRecord(LISTS[0]);
+  const [first, second] = await Promise.all([buttons.nth(0).boundingBox(), buttons.nth(1).boundingBox()]);
+  await page.evaluate(async (distance) => {
+    document.body.style.minHeight = "300vh";
+    scrollBy(0, distance);
+    await new Promise((resolve) => addEventListener("scroll", resolve));
+    document.body.append(document.createComment("a refresh"));
+  }, Number(second?.y) - Number(first?.y));
+  await clickInPlace();
+  await buttons.nth(2).waitFor({ state: "detached" });
+  assert.deepEqual(await countResults(), { recordCount: 2, writeCount: 1 });
+});
+
 test("offers no way to cancel a document that is being sent", async () => {
   const { mill, bakery } = await startPair();
   await mill.showTrustline(bakery);

@@ -13,8 +13,8 @@ export function startClickGuard() {
   let guardEndMs = 0;
   const findButton = () => document.elementFromPoint(pointer.x, pointer.y)?.closest("button");
 
-  const trackPointer = (/** @type {PointerEvent} */ event) => {
-    pointer = event;
+  const trackPointer = (/** @type {typeof pointer} */ position) => {
+    pointer = position;
     const aimedIdentity = getButtonIdentity(findButton());
     if (aimedIdentity !== identity) [identity, guardEndMs] = [aimedIdentity, 0];
   };
@@ -28,6 +28,8 @@ export function startClickGuard() {
   };
   addEventListener("pointermove", trackPointer);
   addEventListener("pointerdown", trackPointer);
+  // Scrolling aims too. Otherwise the next refresh would take that button for a new one.
+  addEventListener("scroll", () => trackPointer(pointer), { capture: true });
   new MutationObserver(guardButton).observe(document.body, {
     attributeFilter: ["open"],
     childList: true,
