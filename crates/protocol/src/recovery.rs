@@ -75,7 +75,7 @@ pub struct RecoveryStatus {
 pub struct HolderStatus {
     /// Its first key.
     pub peer_key: PublicKey,
-    /// When it last confirmed a complete record.
+    /// The time of the last complete record that it has confirmed.
     pub stored_at: Option<Time>,
     /// It is connected, and has the current settings and outbox.
     pub is_current: bool,

@@ -313,6 +313,24 @@ fn old_disk_that_queues_an_invoice_and_restarts_resumes_without_its_owner() {
     assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER), ["new"]);
 }
 
+/// The old disk is killed while its first segments are on their way, so it has sent more than any holder has.
+#[test]
+fn old_disk_whose_upload_is_interrupted_resumes_without_its_owner() {
+    let mut simulation = build_network(0);
+    simulation.run_for(2 * LOG_UPLOAD_DELAY);
+    let backup = simulation.take_backup(OWNER);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("saved", CENT)), SAVED);
+    simulation.withhold_messages(OWNER, |_, message| matches!(message, Message::Recovery(RecoveryMessage::Store(..))));
+    simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::OldDisk(backup)), SECOND);
+    stop_firms(&mut simulation, &[CUSTOMER], MINUTE);
+    simulation.run_for(30 * SECOND);
+    stop_firms(&mut simulation, &[OWNER], MINUTE);
+    simulation.run_for(MINUTE + 30 * SECOND);
+    simulation.set_interceptor(OWNER, None);
+    assert!(get_owner(&simulation).get_restored_at().is_some() && !get_owner(&simulation).is_restored());
+    assert_eq!(list_invoices(&simulation, OWNER, CUSTOMER), ["saved"]);
+}
+
 #[test]
 fn restored_node_whose_holders_have_lost_the_record_waits_for_its_owner() {
     let mut simulation = build_network(0);

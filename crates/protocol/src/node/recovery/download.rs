@@ -309,7 +309,10 @@ impl Node {
             }
             self.announce_recovered_settings();
         }
-        self.record_answer(link, has_snapshot && new_stamp.is_some());
+        // A holder that lacks only segments which it has never confirmed has lost nothing.
+        let stored_at = self.recovery.progress.get(&link).and_then(|progress| progress.stored_at);
+        let is_current = new_stamp.is_some() || stored_at.is_some_and(|stamp| stamp <= max_stamp);
+        self.record_answer(link, has_snapshot && is_current);
     }
 
     /// Stops waiting for the holders that have sent nothing for a timeout.

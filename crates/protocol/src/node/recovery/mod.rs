@@ -48,6 +48,7 @@ struct Progress {
     sent_stamp: Time,
     /// The key from which the encryption of those segments derives.
     signing_key: Option<PublicKey>,
+    /// The last segment that the partner has confirmed and that leaves the record complete.
     stored_at: Option<Time>,
 }
 
@@ -293,8 +294,8 @@ impl Node {
                 self.handle_inventory(now, link, locator, last_stamp);
             }
             RecoveryMessage::Segments(segments) => self.handle_segments(now, link, segments)?,
-            RecoveryMessage::Stored { accepts_logs } => self.handle_upload_result(now, link, Some(accepts_logs))?,
-            RecoveryMessage::Refused => self.handle_upload_result(now, link, None)?,
+            RecoveryMessage::Stored { accepts_logs } => self.handle_upload_result(link, Some(accepts_logs))?,
+            RecoveryMessage::Refused => self.handle_upload_result(link, None)?,
             RecoveryMessage::Locator(bytes) => self.hold_locator(link, bytes)?,
             RecoveryMessage::Store(header, bytes) => self.hold_segment(link, header, bytes)?,
             RecoveryMessage::Fetch => self.send_held_segments(link)?,

@@ -494,12 +494,7 @@ impl Node {
     }
 
     /// Takes the holder's answer to a segment: whether it accepts further entries, or `None` if it has refused.
-    pub(super) fn handle_upload_result(
-        &mut self,
-        now: Time,
-        link: LinkId,
-        accepts_logs: Option<bool>,
-    ) -> Result<(), Violation> {
+    pub(super) fn handle_upload_result(&mut self, link: LinkId, accepts_logs: Option<bool>) -> Result<(), Violation> {
         let session =
             self.recovery.sessions.get_mut(&link).ok_or("an answer about the recovery record without a session")?;
         let upload = session.upload.as_mut().filter(|upload| upload.in_flight.is_some());
@@ -514,7 +509,8 @@ impl Node {
             None => drop(self.recovery.refusing_links.insert(link)),
         }
         if is_complete && accepts_logs.is_some() {
-            self.recovery.progress.entry(link).or_default().stored_at = Some(now.shift(self.wall_clock_offset));
+            let progress = self.recovery.progress.entry(link).or_default();
+            progress.stored_at = Some(progress.sent_stamp);
         }
         self.recovery.needs_review = true;
         Ok(())
