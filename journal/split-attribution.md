@@ -3,7 +3,7 @@
 ## Problem
 
 Failures that outlast the deadlines can split a reachable firm ([801](bugs/801.md)), and a lying initiator can split a firm that
-pauses for 3 s ([802](bugs/802.md)). Of the changes below, only the correction of ages is in the product.
+pauses for 3 s ([802](bugs/802.md)). Of the changes below, the correction of ages and overdue commits are in the product.
 
 ## Other grades of verdict
 
@@ -150,6 +150,43 @@ downstream, or the time of the `settle` entry, might fix one each, and were not 
 What a dishonest node can take or freeze is unchanged. A dishonest debtor that backdates its reservation can make a restarted creditor's
 abort final early. The gain, which is that debtor's own loss, then falls on the next node upstream. Where two neighbours both have ages that are too
 low, the correction at the first can move the split to the second.
+
+## Overdue commits
+
+All earlier attempts changed the firm that was wrongly split. But in each of the four directed cases, the commit came from a neighbour that had
+itself returned after its real cutoff or deadline, and that neighbour knows this. It now stores the real age of its verdict. With such an *overdue* commit, it waits
+10 s on a new connection, and answers an abort, or Cancel from upstream, with an abort. That needs no new message and no new stored field. Without the 10 s,
+a neighbour that returned from its night committed just before its other side aborted.
+
+Seeds 96,000,000 to 96,002,999 with failures of up to three weeks, of which none failed a check. A temporary counter took the split firms that had
+no fault of over three days around the deadlines.
+
+| Variant | Directed cases fixed | Split firms | Present, or off for up to three days |
+|---|---|---|---|
+| No change | 0 of 4 | 166 | 5 |
+| The overdue node yields to a known abort (chosen) | 3 | 168 | 4 |
+| Also, a node that has not aged and was back in time refuses a commit from upstream after its real cutoff | 4 | 184 | 6 |
+| An overdue commit never goes downstream before that neighbour's verdict (without the 10 s) | 4 | 224 | Not counted |
+
+I built the last variant first, and expected it to cost nothing, because a committed loop also sends its commit from downstream. But where several firms are away,
+the commit from upstream often reaches them first, and without it their arc aborts. Both variants that fix the fourth case thus split more firms, and no fewer present ones. In that case the
+firm gains the amount, so it stays open. The campaign is too small to show the chosen rule's gain; only the directed cases do, also with absent nodes that are killed, asleep or isolated.
+
+Not built: a question that travels along the arc before an overdue commit. It could fix both remaining cases of [801](bugs/801.md), and needs a new signal.
+
+### Two proofs
+
+**A night at the deadline.** Node U has committed and is away, N is its downstream neighbour, and W is N's. A second failure keeps the commit from W's other side.
+W must abort at some time T, by the two runs above. Let N be off from just before T until after it. If U is back during that night and the protocol still counts it as in time, U
+must not be split, and W, which was always there, must not be either. So N is. To exclude this run, U's time must end a whole night before T, for each pair
+of neighbours. A deadline period would then grow by a night for each hop, to 5 weeks for the usual 25 hops and to 6 years for the longest loop, and any one firm could freeze a loop for that long. A
+weekend would still do the same. The brief allows this split: N is unreachable at its own deadline.
+Test: `firm_that_is_off_at_its_deadline_bears_the_split_of_a_neighbour_`.
+
+**Two wrong clocks and a liar.** In the two runs of the last section, N and V see the same, so one of them is split in one run. The product used to split N in the
+first, where all are honest and N was back in time, which the brief forbids. It now splits V in the second, which needs a lying initiator and two clocks that agree on a
+false week. The brief promises nothing there. One wrong clock is not enough, because the neighbour's must agree.
+Test: `commit_after_an_absence_is_overdue_only_if_the_clock_of_the_neighbour_agrees`.
 
 ## Attempt at 802
 
