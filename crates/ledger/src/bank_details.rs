@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::Rejection;
-use crate::document::validate_text;
+use crate::validation::validate_text;
 
 /// A bank account. It has either an `iban`, or an `account_number` with a `bank_code` or a `bic`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

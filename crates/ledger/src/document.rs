@@ -3,13 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::deserialize_bounded;
-use crate::statement::validate_sum;
+use crate::validation::{validate_amount, validate_date, validate_sum, validate_text};
 use crate::{
     Amount, BankDetails, CreditOrigin, Date, Exclusion, ItemList, PendingCredit, Profile, ProfileV1, Rejection,
     Setting, Side, Source, Statement, Terms, Time,
 };
 
-const MAX_TEXT_BYTES: usize = 200;
 /// The most invoices that a payment or a hold names.
 pub const MAX_NAMED_INVOICES: usize = 100;
 const MAX_SETTINGS: usize = 32;
@@ -539,15 +538,6 @@ impl Document {
     }
 }
 
-pub(crate) fn validate_text(field: &str, text: &str) -> Result<(), Rejection> {
-    if text.trim().is_empty() || text.len() > MAX_TEXT_BYTES || text.chars().any(char::is_control) {
-        let message =
-            format!("{field} must have 1 to {MAX_TEXT_BYTES} bytes, not be blank and have no control characters");
-        return Err(Rejection::Invalid(message));
-    }
-    Ok(())
-}
-
 /// Checks the count and the form of the invoice `numbers` that a document names.
 pub fn validate_invoice_numbers(numbers: &[String]) -> Result<(), Rejection> {
     if numbers.len() > MAX_NAMED_INVOICES {
@@ -555,20 +545,4 @@ pub fn validate_invoice_numbers(numbers: &[String]) -> Result<(), Rejection> {
         return Err(Rejection::Invalid(message));
     }
     numbers.iter().try_for_each(|number| validate_text("invoice number", number))
-}
-
-pub(crate) fn validate_date(field: &str, date: Option<Date>) -> Result<(), Rejection> {
-    match date {
-        Some(date) if !date.is_in_range() => {
-            Err(Rejection::Invalid(format!("{field} is not in the years 1900 to 2999")))
-        }
-        _ => Ok(()),
-    }
-}
-
-pub(super) fn validate_amount(amount: Amount) -> Result<(), Rejection> {
-    if amount.is_positive_in_range() {
-        return Ok(());
-    }
-    Err(Rejection::Invalid(format!("amount {amount} is not in 0.01 to {}", Amount::MAX)))
 }

@@ -22,9 +22,11 @@ mod schema;
 mod side;
 mod state;
 mod statement;
+mod statement_parts;
 mod storage;
 mod submission;
 pub mod time;
+mod validation;
 
 pub use account::{CreditOrigin, Exclusion, ItemList, PendingCredit, Source};
 pub use amount::Amount;

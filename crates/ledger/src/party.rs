@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::document::validate_text;
+use crate::validation::validate_text;
 use crate::{Amount, Date, Rejection, Time};
 
 /// What a firm accepts with [`Setting::Consent`]. A new wording needs a new [`SET_OFF_CLAUSE_VERSION`].

@@ -5,19 +5,19 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::document::{validate_date, validate_text};
 use crate::encoding::{deserialize_bounded, encode};
-use crate::{Amount, Date, Digest, Document, DocumentBody, ItemList, Position, Rejection};
+use crate::validation::{validate_date, validate_sum, validate_text};
+use crate::{Amount, Date, Digest, ItemList, Position, Rejection};
 
 /// The most rows of a statement.
 pub const MAX_STATEMENT_ROWS: usize = 250_000;
 /// The most rows that one part covers.
 pub(crate) const MAX_PART_ROWS: usize = 1000;
 /// The most bytes of the rows of one part, which lets a batch of such entries fit a frame.
-const MAX_PART_BYTES: usize = 20_000;
+pub(crate) const MAX_PART_BYTES: usize = 20_000;
 /// An upper bound of the encoded size of a row without its number.
 const ROW_OVERHEAD_BYTES: usize = 10;
-const MAX_PART_COUNT: u16 = 8192;
+pub(crate) const MAX_PART_COUNT: u16 = 8192;
 
 /// What the issuer of a statement attests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,43 +70,6 @@ pub struct Statement {
 pub struct OmittedRows(#[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_PART_ROWS>")] pub Vec<u16>);
 
 impl Statement {
-    /// Returns the parts of a statement, which must be submitted in order. `id` has at most 180 bytes, and is unique
-    /// among the issuer's statements on the trustline.
-    pub fn build_documents(
-        id: &str,
-        header: StatementHeader,
-        rows: Vec<StatementRow>,
-    ) -> Result<Vec<Document>, Rejection> {
-        let mut rows: Vec<_> = rows.into_iter().map(|row| (Position::from_number(&row.invoice), row)).collect();
-        rows.sort_unstable_by_key(|(position, _)| *position);
-        if let Some([(_, first), (_, second)]) = rows.array_windows().find(|[first, second]| first.0 == second.0) {
-            let (first, second) = (&first.invoice, &second.invoice);
-            return Err(Rejection::Invalid(format!("the rows {first:?} and {second:?} name the same invoice")));
-        }
-        let too_long = || Rejection::Invalid(format!("a statement has at most {MAX_STATEMENT_ROWS} rows"));
-        let row_count = Some(rows.len()).filter(|count| *count <= MAX_STATEMENT_ROWS).ok_or_else(too_long)? as u32;
-        rows.iter().try_for_each(|(_, row)| row.validate())?;
-        let has_small_parts = |&count: &u16| {
-            rows.chunk_by(|first, second| get_part_index(first.0, count) == get_part_index(second.0, count)).all(
-                |part| part.len() <= MAX_PART_ROWS && count_bytes(part.iter().map(|(_, row)| row)) <= MAX_PART_BYTES,
-            )
-        };
-        let part_count =
-            (0..=MAX_PART_COUNT.ilog2()).map(|bits| 1 << bits).find(has_small_parts).ok_or_else(too_long)?;
-        let total = rows.iter().map(|(_, row)| row.open).sum();
-        let mut rows = rows.into_iter().peekable();
-        let build_part = |part_index| {
-            let next_row = || rows.next_if(|(position, _)| get_part_index(*position, part_count) == part_index);
-            let rows: Vec<_> = std::iter::from_fn(next_row).map(|(_, row)| row).collect();
-            let digest = compute_digest(rows.iter());
-            let part = Self { header, row_count, total, part_index, part_count, digest, rows, omitted: None };
-            let number = format!("{id} {}/{part_count}", part_index + 1);
-            let document = Document { number, body: DocumentBody::Statement(Box::new(part)) };
-            document.validate().map(|()| document)
-        };
-        (0..part_count).map(build_part).collect()
-    }
-
     /// Returns whether this is the part with which the statement takes effect.
     pub fn is_last_part(&self) -> bool {
         self.part_index.saturating_add(1) == self.part_count
@@ -145,18 +108,10 @@ impl Statement {
 }
 
 impl StatementRow {
-    fn validate(&self) -> Result<(), Rejection> {
+    pub(crate) fn validate(&self) -> Result<(), Rejection> {
         validate_text("invoice number", &self.invoice)?;
         validate_sum("open amount", self.open)
     }
-}
-
-/// Checks an amount that may be zero.
-pub(crate) fn validate_sum(field: &str, amount: Amount) -> Result<(), Rejection> {
-    if (Amount::ZERO..=Amount::MAX).contains(&amount) {
-        return Ok(());
-    }
-    Err(Rejection::Invalid(format!("{field} {amount} is not in 0 to {}", Amount::MAX)))
 }
 
 /// Returns the value of [`Statement::digest`] for `rows`, which are sorted by position.
@@ -164,10 +119,10 @@ pub(crate) fn compute_digest<'a>(rows: impl Iterator<Item = &'a StatementRow>) -
     Digest::compute(&[b"sinbrook statement 1", &encode(&Vec::from_iter(rows))])
 }
 
-fn get_part_index(position: Position, part_count: u16) -> u16 {
+pub(crate) fn get_part_index(position: Position, part_count: u16) -> u16 {
     ((position.rank as u64 * u64::from(part_count)) >> 31) as u16
 }
 
-fn count_bytes<'a>(rows: impl Iterator<Item = &'a StatementRow>) -> usize {
+pub(crate) fn count_bytes<'a>(rows: impl Iterator<Item = &'a StatementRow>) -> usize {
     rows.map(|row| row.invoice.len() + ROW_OVERHEAD_BYTES).sum()
 }

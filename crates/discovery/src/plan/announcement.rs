@@ -3,8 +3,7 @@
 //! A stale level costs at most a push that comes back, or a pause in a rise. So an end is told of a rise only when that uses
 //! up much of its *slack*, which is its distance from pushing, and of a fall when that uses up all of it.
 
-use super::edge::Edge;
-use crate::config::{EDGE_GAIN, MAX_TRUSTED_GAP, SLACK_DIVISOR, TARGET_AGE};
+use crate::config::{MAX_TRUSTED_GAP, TARGET_AGE};
 
 /// One end's record of the levels and requests on a link.
 #[derive(Clone, Copy, Debug, Default)]
@@ -17,14 +16,14 @@ pub struct Announcements {
     /// The most that counts of a distant level when the node returns excess to the peer.
     pub trusted_level: Option<i64>,
     /// The peer's slack when its last message arrived.
-    peer_slack: i64,
+    pub peer_slack: i64,
     pub sent_level: i64,
     /// The last level that this end has asked the peer to rise to, and that the peer has asked of this end.
     request: i64,
-    peer_request: i64,
-    has_unsent_request: bool,
+    pub peer_request: i64,
+    pub has_unsent_request: bool,
     /// Whether the peer has made a request since the last rise that it was told of.
-    is_peer_blocked: bool,
+    pub is_peer_blocked: bool,
     pub has_pushed_last: bool,
     /// The pushes that the peer has returned since it last rose.
     return_count: u16,
@@ -33,7 +32,7 @@ pub struct Announcements {
 impl Announcements {
     /// Takes the level in a message. A node returns a push only after it has risen, unless messages cross. One that hides
     /// its rises would trap all excess, so it counts as rising anyway.
-    fn handle_peer_level(&mut self, level: i64, has_pushed: bool, step: i64) {
+    pub fn handle_peer_level(&mut self, level: i64, has_pushed: bool, step: i64) {
         let is_returned = has_pushed && std::mem::take(&mut self.has_pushed_last);
         self.announced_level = level;
         if level > self.peer_level {
@@ -72,42 +71,5 @@ impl Announcements {
         self.has_pushed_last |= has_pushed;
         self.sent_level = level;
         std::mem::take(&mut self.has_unsent_request).then_some(self.request)
-    }
-}
-
-impl Edge {
-    /// Takes the `peer_level` and the `request` of a message to a node at `level`.
-    pub fn handle_announcement(
-        &mut self,
-        level: i64,
-        step: i64,
-        peer_level: i64,
-        request: Option<i64>,
-        has_pushed: bool,
-    ) {
-        self.levels.handle_peer_level(peer_level, has_pushed, step);
-        self.levels.peer_slack = self.get_peer_slack(level, step);
-        if let Some(request) = request {
-            (self.levels.peer_request, self.levels.is_peer_blocked) = (self.levels.peer_request.max(request), true);
-        }
-    }
-
-    /// Returns whether the peer needs to hear from a node at `level`.
-    pub fn needs_announcement(&self, level: i64, step: i64) -> bool {
-        let Announcements { peer_slack, sent_level, .. } = self.levels;
-        let min_rise = match self.levels.peer_request > sent_level {
-            true if self.levels.is_peer_blocked => step,
-            true => step.max(peer_slack - peer_slack / SLACK_DIVISOR),
-            false => step + self.get_peer_slack(sent_level, step).max(0) / SLACK_DIVISOR,
-        };
-        let has_fallen = sent_level - level >= step && self.get_peer_slack(level, step) <= 0;
-        ((level - sent_level >= min_rise || has_fallen) && self.outflow > self.get_bounds().min)
-            || self.levels.has_unsent_request
-    }
-
-    /// Returns how far the peer could rise before it would push to a node at `level`.
-    fn get_peer_slack(&self, level: i64, step: i64) -> i64 {
-        let cost = if self.outflow <= self.get_bounds().zero { EDGE_GAIN } else { -EDGE_GAIN };
-        level + step + cost - self.levels.peer_level
     }
 }

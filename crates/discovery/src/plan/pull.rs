@@ -9,20 +9,8 @@ use std::collections::BinaryHeap;
 use sinbrook_ledger::{Amount, LinkId};
 
 use super::Planner;
-use super::edge::Edge;
+use super::edge::{Edge, Pulls};
 use crate::config::*;
-
-/// The pulls on one link in the current batch.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Pulls {
-    /// The amount of this end's pull until it is sent, and until the peer's next message.
-    pub unsent_amount: Amount,
-    open_amount: Amount,
-    /// Whether the peer has not pushed since that pull, which keeps this end from repeating it.
-    is_unanswered: bool,
-    /// The levels by which the peer has fallen, and a step for each of its pulls.
-    peer_fall: i64,
-}
 
 impl Edge {
     /// Returns the level to which this end must fall for the peer's next push, and the amount of that push.

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use super::{Applied, Provisional, Rejection, TrustlineState};
-use crate::document::validate_amount;
 use crate::items::Total;
+use crate::validation::validate_amount;
 use crate::{
     Amount, Direction, Entry, EntryRules, History, LiftId, MAX_HOP_COUNT, Outcome, Reserve, Settle, Side, Time, Verdict,
 };

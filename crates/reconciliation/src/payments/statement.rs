@@ -23,7 +23,7 @@ use super::numbers::{
     CREDIT_LABEL, OWN_DEBIT_LABEL, RETURN_LABEL, Similarity, compare_accounts, format_account_suffix, format_number,
     format_prefix, get_transfer_id, list_row_keys, split_number,
 };
-use super::unassigned::UnassignedCredit;
+use super::unassigned::{SIMILAR_CAUSE, UnassignedCredit};
 use super::{Account, AccountView, FirmView, LogReader, PaymentError, build_posted_through, format_text};
 use sinbrook_formats::numbers::hash_text;
 
@@ -32,7 +32,6 @@ const MAX_TRANSFER_DAYS: i32 = 5;
 /// The most rows of one customer, day and amount with which a row is compared. Beyond them it may be a question.
 const MAX_COMPARED_ROWS: usize = 256;
 const REDATED_CAUSE: &str = "another file has a row of this amount on a nearby day, which may be this one";
-pub(super) const SIMILAR_CAUSE: &str = "another file has a row of this day and amount, which may be this one";
 const EARLY_PAYMENT_CAUSE: &str = "a payment that was typed before the source became bank may have this money";
 const TYPED_CAUSE: &str = "the source is typed; record it, or dismiss it if a typed payment has it";
 

@@ -12,7 +12,6 @@ use sinbrook_protocol::{Amount, TrustlineId};
 
 use super::format_text;
 use super::numbers::{CREDIT_LABEL, format_account_suffix, format_number, format_prefix};
-use super::statement::SIMILAR_CAUSE;
 
 /// A credit awaits an invoice that is dated up to this long after it, because numbers may restart each year.
 const MAX_WAITING_DAYS: i32 = 180;
@@ -23,6 +22,7 @@ const MAX_NUMBER_COUNT: usize = 64;
 /// A shorter last part of an invoice's number does not name it.
 const MIN_SHORT_NUMBER_BYTES: usize = 3;
 const CAUSE: &str = "it names an invoice that followed its bank statement, and has another payer";
+pub(super) const SIMILAR_CAUSE: &str = "another file has a row of this day and amount, which may be this one";
 
 /// A skipped credit whose text has a number.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! Who trades with whom in each [`Shape`].
+//! Who trades with whom in each shape.
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
@@ -8,60 +8,27 @@ use rand::seq::SliceRandom;
 use rstar::RTree;
 use rstar::primitives::GeomWithData;
 
-use super::economies::{NARROW_RIVERS, RIVERS, TRADE_LOG_MEAN};
-use super::{GenerateOptions, Random, Shape};
+use super::{GenerateOptions, Random};
 
-/// The number of firms on each loop of [`Shape::Ring`].
+/// The number of firms on each loop of the shape `ring`.
 pub(super) const RING_LENGTH: usize = 12;
 const MIN_HUB_DEGREE: usize = 15;
 const TIER_COUNT: usize = 6;
 const LONG_LOOP_LENGTH: usize = 16;
 const MAX_LAYER_COUNT: usize = 40;
-const BACKWARD_EDGE_COUNT: usize = 20;
 const CLUSTER_SIZE: usize = 250;
 
 /// The indexes of a debtor and its creditor.
 pub(super) type Edge = (usize, usize);
-
-/// Returns the edges of a debt graph, at most one for any two firms, and the debts that its shape determines.
-pub(super) fn generate_edges(options: &GenerateOptions, random: &mut Random) -> (Vec<Edge>, HashMap<Edge, f64>) {
-    let &GenerateOptions { shape, firm_count, max_hub_degree, .. } = options;
-    let edge_count = (firm_count as f64 * options.trustlines_per_firm) as usize;
-    let mut graph =
-        Graph { firm_count, edge_count, random, edges: Vec::new(), pairs: HashSet::new(), debts: HashMap::new() };
-    match shape {
-        Shape::Uniform => graph.add_remaining_edges(|random| draw_pair(random, 0..firm_count)),
-        Shape::Hubs => graph.add_hubs(max_hub_degree, |random, pair| Some(reverse_randomly(random, pair, 0.5))),
-        Shape::Tiers => graph.add_hubs(max_hub_degree, orient_by_tier),
-        Shape::Regions => graph.add_regions(),
-        Shape::Bridges => graph.add_bridged_clusters(),
-        Shape::LongLoops => graph.add_layered_ring(0),
-        Shape::Deep => graph.add_layers(0),
-        Shape::DeepBackward => graph.add_layers(BACKWARD_EDGE_COUNT.min(firm_count / 10)),
-        Shape::ProbeStorm => graph.add_layered_ring(max_hub_degree),
-        Shape::HubContention => graph.add_single_hub(max_hub_degree),
-        Shape::Ring => graph.add_rings(RING_LENGTH),
-        Shape::Spatial => graph.add_vortices(options),
-        Shape::BareRings => graph.add_rings(options.ring_hop_count.min(firm_count)),
-        Shape::Rivers => graph.add_rivers(&RIVERS),
-        Shape::NarrowRivers => graph.add_rivers(&NARROW_RIVERS),
-        Shape::Treasuries => graph.add_treasuries(),
-        Shape::Hierarchy => graph.add_hierarchy(),
-        Shape::Sectors => graph.add_sectors(),
-        Shape::Chains => graph.add_chains(),
-        Shape::NestedMarkets => graph.add_market(0..firm_count, TRADE_LOG_MEAN),
-    }
-    (graph.edges, graph.debts)
-}
 
 pub(super) struct Graph<'a> {
     pub firm_count: usize,
     pub random: &'a mut Random,
     /// In minor units.
     pub debts: HashMap<Edge, f64>,
-    edge_count: usize,
-    edges: Vec<Edge>,
-    pairs: HashSet<Edge>,
+    pub edge_count: usize,
+    pub edges: Vec<Edge>,
+    pub pairs: HashSet<Edge>,
 }
 
 impl Graph<'_> {
@@ -84,12 +51,12 @@ impl Graph<'_> {
         }
     }
 
-    fn add_remaining_edges(&mut self, draw_edge: impl FnMut(&mut Random) -> Option<Edge>) {
+    pub fn add_remaining_edges(&mut self, draw_edge: impl FnMut(&mut Random) -> Option<Edge>) {
         self.add_edges(self.edge_count.saturating_sub(self.edges.len()), draw_edge);
     }
 
     /// Gives the firm at index k about 1 / (k + 1) of the largest degree, and the others a mildly uneven degree.
-    fn add_hubs(&mut self, max_degree: usize, orient: fn(&mut Random, Edge) -> Option<Edge>) {
+    pub fn add_hubs(&mut self, max_degree: usize, orient: fn(&mut Random, Edge) -> Option<Edge>) {
         let firm_count = self.firm_count;
         let max_degree = (firm_count / 4).min(max_degree);
         let hub_count = (max_degree / MIN_HUB_DEGREE).max(1);
@@ -106,14 +73,14 @@ impl Graph<'_> {
         });
     }
 
-    fn add_rings(&mut self, hop_count: usize) {
+    pub fn add_rings(&mut self, hop_count: usize) {
         for firm in 0..self.firm_count / hop_count * hop_count {
             self.add_edge((firm, firm - firm % hop_count + (firm + 1) % hop_count));
         }
     }
 
     /// Joins random pairs of nearby firms in the unit square, and orients each by a divergence-free vector field.
-    fn add_vortices(&mut self, options: &GenerateOptions) {
+    pub fn add_vortices(&mut self, options: &GenerateOptions) {
         let positions: Vec<[f64; 2]> = (0..self.firm_count).map(|_| self.random.random()).collect();
         let tree = RTree::bulk_load(
             positions.iter().zip(0..).map(|(&position, firm)| GeomWithData::new(position, firm)).collect(),
@@ -137,7 +104,7 @@ impl Graph<'_> {
         }
     }
 
-    fn add_regions(&mut self) {
+    pub fn add_regions(&mut self) {
         let firm_count = self.firm_count;
         let width = firm_count.isqrt();
         self.add_remaining_edges(|random| {
@@ -151,7 +118,7 @@ impl Graph<'_> {
         });
     }
 
-    fn add_bridged_clusters(&mut self) {
+    pub fn add_bridged_clusters(&mut self) {
         let firm_count = self.firm_count;
         let cluster_count = (firm_count / CLUSTER_SIZE).max(2);
         self.add_edges(6 * cluster_count, |random| draw_pair(random, 0..firm_count));
@@ -162,7 +129,7 @@ impl Graph<'_> {
     }
 
     /// Each layer owes only the next, and the last owes the first.
-    fn add_layered_ring(&mut self, max_hub_degree: usize) {
+    pub fn add_layered_ring(&mut self, max_hub_degree: usize) {
         let firm_count = self.firm_count;
         let layer_count = LONG_LOOP_LENGTH.min(firm_count);
         let get_ring_layer = |index| get_layer(firm_count, layer_count, index % layer_count);
@@ -178,7 +145,7 @@ impl Graph<'_> {
     }
 
     /// Each layer owes the next two. The only cycles are in three cores and through the backward edges.
-    fn add_layers(&mut self, backward_edge_count: usize) {
+    pub fn add_layers(&mut self, backward_edge_count: usize) {
         let firm_count = self.firm_count;
         let layer_count = (firm_count / 10).clamp(3, MAX_LAYER_COUNT);
         for index in [0, layer_count / 2, layer_count - 1] {
@@ -200,7 +167,7 @@ impl Graph<'_> {
     }
 
     /// Firm 0 owes suppliers, who owe customers, who owe firm 0.
-    fn add_single_hub(&mut self, max_hub_degree: usize) {
+    pub fn add_single_hub(&mut self, max_hub_degree: usize) {
         let middle = self.firm_count.div_ceil(2);
         let (suppliers, customers) = (1..middle, middle..self.firm_count);
         suppliers.clone().take(max_hub_degree / 2).for_each(|firm| self.add_edge((0, firm)));
@@ -216,7 +183,7 @@ pub(super) fn get_layer(firm_count: usize, layer_count: usize, index: usize) -> 
     index * firm_count / layer_count..(index + 1) * firm_count / layer_count
 }
 
-fn draw_pair(random: &mut Random, firms: Range<usize>) -> Option<Edge> {
+pub(super) fn draw_pair(random: &mut Random, firms: Range<usize>) -> Option<Edge> {
     Some((random.random_range(firms.clone()), random.random_range(firms)))
 }
 
@@ -224,7 +191,7 @@ pub(super) fn reverse_randomly(random: &mut Random, pair: Edge, probability: f64
     if random.random_bool(probability) { (pair.1, pair.0) } else { pair }
 }
 
-fn orient_by_tier(random: &mut Random, (first, second): Edge) -> Option<Edge> {
+pub(super) fn orient_by_tier(random: &mut Random, (first, second): Edge) -> Option<Edge> {
     // The offset puts the largest hubs into the middle tiers.
     let [first_tier, second_tier] = [first, second].map(|firm| (firm + 2) % TIER_COUNT);
     let forward = if first_tier < second_tier { (first, second) } else { (second, first) };

@@ -6,6 +6,7 @@ mod economies;
 mod faults;
 mod graph;
 mod options;
+mod shapes;
 #[cfg(test)]
 mod tests;
 mod working_day;
@@ -110,7 +111,7 @@ impl<'a> Generator<'a> {
             (0..options.firm_count).map(|index| Firm { id: format!("f{index}"), name: format!("Firm {index}") });
         let mut workload = Workload { firms: firms.collect(), ..Workload::default() };
         let mut trades = Vec::new();
-        let (edges, debts) = graph::generate_edges(options, &mut random);
+        let (edges, debts) = shapes::generate_edges(options, &mut random);
         let scales = options.are_amounts_by_size.then(|| draw_size_scales(options.firm_count, &edges, &mut random));
         for (debtor, creditor) in edges {
             let debtor_end = usize::from(debtor > creditor);

@@ -10,6 +10,12 @@ use sinbrook_protocol::{Time, TrustlineId};
 
 use super::fault::{CrashKind, Lie};
 
+/// The time of something that is not scheduled.
+pub(super) const NEVER: Time = Time(i64::MAX);
+
+/// Packets with the firms that they are for.
+pub(super) type Packets = Vec<(u32, Event)>;
+
 /// An input of one host. Events are ordered by values that do not depend on the number of threads.
 pub(super) struct Event {
     pub time: Time,

@@ -6,11 +6,11 @@ use std::collections::BinaryHeap;
 use sinbrook_protocol::Time;
 
 use super::START_TIME;
-use super::event::Event;
+use super::event::{Event, NEVER, Packets};
 use super::host::Host;
 use super::run_queue::FairQueue;
-use super::scheduler::{NEVER, Packets, Totals};
 use super::steal::StealSchedule;
+use super::totals::Totals;
 
 /// The indexes below a length, ordered by a due time that can change.
 pub(super) struct DueQueue {

@@ -7,12 +7,14 @@ mod disk;
 mod event;
 mod fault;
 mod host;
+mod injection;
 mod machine;
 mod run;
 mod run_queue;
 mod scheduler;
 mod signer;
 mod steal;
+mod totals;
 
 use std::collections::HashMap;
 use std::ops::Deref;

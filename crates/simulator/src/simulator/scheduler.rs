@@ -7,39 +7,19 @@ use std::ops::Add;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use sinbrook_protocol::{Amount, Time};
+use sinbrook_protocol::Time;
 
 use super::Options;
-use super::event::Event;
+use super::event::{NEVER, Packets};
 use super::host::Host;
 use super::machine::{DueQueue, Machine};
 use super::steal::StealSchedule;
+use super::totals::Totals;
 
-/// The time of something that is not scheduled.
-pub(super) const NEVER: Time = Time(i64::MAX);
 /// More shards than threads even out the load of hubs.
 const SHARDS_PER_THREAD: u32 = 4;
 /// A window with fewer packets is not worth waking other threads.
 const MIN_PARALLEL_PACKET_COUNT: usize = 64;
-
-/// Packets with the firms that they are for.
-pub(super) type Packets = Vec<(u32, Event)>;
-
-/// Sums over hosts, which every turn updates so that a sample visits no host.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Totals {
-    /// The sum of |balance| at the followers, which write each entry last.
-    pub debt: Amount,
-    pub message_count: u64,
-}
-
-impl Add for Totals {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self { debt: self.debt + other.debt, message_count: self.message_count + other.message_count }
-    }
-}
 
 pub(super) struct Scheduler {
     shards: Vec<Shard>,

@@ -19,10 +19,10 @@ use sinbrook_protocol::storage::{Write, WriteBatch};
 use sinbrook_protocol::{Digest, Node, PublicKey, Time, TrustlineId};
 
 use super::disk::{Disk, SharedDisk};
-use super::event::{Event, Input};
+use super::event::{Event, Input, NEVER, Packets};
 use super::fault::{CrashKind, Lie};
-use super::scheduler::{NEVER, Packets, Totals};
 use super::signer::MockSigner;
+use super::totals::Totals;
 use super::{Options, START_TIME};
 
 /// An empty event queue returns the memory of a burst beyond this many events.
