@@ -8,12 +8,12 @@ use jiff::civil::{Date, date};
 use sinbrook_formats::calendar::to_protocol_date;
 use sinbrook_formats::import::{FormatOptions, ImportError, parse_file};
 use sinbrook_formats::test_support::{build_reserve, build_settle, build_terms, parse_query};
-use sinbrook_protocol::identity::Authenticator;
 use sinbrook_protocol::ledger::*;
 use sinbrook_protocol::{Amount, Identity, LinkId, Signer, Time, TrustlineId};
 use sinbrook_reports::ReportError;
 
 use crate::import::{ImportContext, ImportOptions, ImportPlan, plan_import};
+use crate::memory_log::MemoryLog;
 use crate::payments::{AccountLog, AccountView, FirmView, LogReader};
 
 pub const PEER_NAMES: [&str; 2] = ["Nord", "Deli"];
@@ -28,8 +28,7 @@ pub fn get_date(day: i32) -> Date {
 #[derive(Clone)]
 pub struct Log {
     id: TrustlineId,
-    pub replay: Replay,
-    numbers: Vec<(DocumentKey, u64)>,
+    entries: MemoryLog,
     pub ledger_version: u16,
     pub account_code: Option<String>,
     /// The documents that wait while the peer is offline.
@@ -48,35 +47,13 @@ pub struct Mill {
     event_count: i64,
 }
 
-struct LogView<'a>(&'a mut dyn History, &'a [(DocumentKey, u64)]);
-
-impl History for LogView<'_> {
-    fn find_document(&mut self, key: &DocumentKey) -> Option<DocumentRecord> {
-        self.0.find_document(key)
-    }
-
-    fn read_rows(&self, queue: Queue, from: Position, limit: usize) -> Vec<(Position, Row)> {
-        self.0.read_rows(queue, from, limit)
-    }
-}
-
-impl AccountLog for LogView<'_> {
-    fn list_numbers(&self, issuer: Side, kind: DocumentKind, prefix: &str, limit: usize) -> Vec<(String, u64)> {
-        let keys =
-            self.1.iter().filter(|(key, _)| (key.issuer, key.kind) == (issuer, kind) && key.number.starts_with(prefix));
-        keys.take(limit).map(|(key, sequence)| (key.number.clone(), *sequence)).collect()
-    }
-}
-
 impl LogReader for Mill {
     fn read_account<T>(
         &self,
         link: LinkId,
         query: impl FnOnce(&TrustlineState, &mut dyn AccountLog) -> T,
     ) -> Result<T, ReportError> {
-        let log = &mut self.logs.borrow_mut()[link.get_index()];
-        let (state, history) = log.replay.split();
-        Ok(query(state, &mut LogView(history, &log.numbers)))
+        Ok(self.logs.borrow_mut()[link.get_index()].entries.read_account(query))
     }
 }
 
@@ -88,8 +65,7 @@ impl Mill {
             let id = TrustlineId::from_keys(own_key, key);
             Log {
                 id,
-                replay: Replay::new(id),
-                numbers: Vec::new(),
+                entries: MemoryLog::new(id),
                 ledger_version: 7,
                 account_code: None,
                 outbox: None,
@@ -139,14 +115,7 @@ impl Mill {
 
     fn append_entry(&mut self, index: usize, author: Side, operation: Operation) -> Result<(), Rejection> {
         let booked_at = self.advance_clock();
-        let log = &mut self.logs.get_mut()[index];
-        let sequence = log.replay.state.head.entry_count + 1;
-        let follower = Origin::Follower { nonce: sequence, authenticator: Authenticator([0; 16]) };
-        let origin = if author == Side::Follower { follower } else { Origin::Sequencer };
-        let entry = Entry { booked_at, origin, rules: EntryRules::LATEST, operation };
-        log.replay.apply(&entry)?;
-        log.numbers.extend(entry.get_index_items(sequence, false).map(|(key, _)| (key, sequence)));
-        Ok(())
+        self.logs.get_mut()[index].entries.append_entry(booked_at, EntryRules::LATEST, author, operation)
     }
 
     pub fn issue_document(
@@ -170,13 +139,13 @@ impl Mill {
     /// Makes later imports attest all set-offs so far.
     pub fn book_set_offs(&mut self) {
         self.booked_sequences =
-            self.logs.get_mut().iter().map(|log| (log.id, log.replay.state.head.entry_count)).collect();
+            self.logs.get_mut().iter().map(|log| (log.id, log.entries.replay.state.head.entry_count)).collect();
     }
 
     /// Returns what the peer `index` owes, and what may be set off of the debt of `debtor`.
     pub fn read_amounts(&mut self, index: usize, debtor: Side) -> [Amount; 2] {
         let now = self.advance_clock();
-        let state = &self.logs.get_mut()[index].replay.state;
+        let state = &self.logs.get_mut()[index].entries.replay.state;
         [state.get_debt(debtor), state.get_clearable_amount(debtor, now)]
     }
 
@@ -187,11 +156,11 @@ impl Mill {
             link: LinkId(link),
             id: log.id,
             side: OWN_SIDE,
-            peer_name: log.replay.state.parties[PEER_SIDE].profile.name.clone(),
+            peer_name: log.entries.replay.state.parties[PEER_SIDE].profile.name.clone(),
             account_code: log.account_code.clone(),
             has_caught_up: true,
             ledger_version: log.ledger_version,
-            state: log.replay.state.clone(),
+            state: log.entries.replay.state.clone(),
             queued_documents: log.suspended_documents.iter().chain(log.outbox.iter().flatten()).cloned().collect(),
         };
         let context = ImportContext {

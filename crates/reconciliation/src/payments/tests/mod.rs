@@ -12,12 +12,12 @@ use sinbrook_formats::calendar::to_protocol_date;
 use sinbrook_formats::import::FormatOptions;
 use sinbrook_formats::import::bank::parse_statement;
 use sinbrook_formats::test_support::{build_reserve, build_settle, build_terms};
-use sinbrook_protocol::identity::Authenticator;
 use sinbrook_protocol::ledger::*;
 use sinbrook_protocol::{Amount, LinkId, Time, TrustlineId};
 use sinbrook_reports::ReportError;
 
 use super::*;
+use crate::memory_log::MemoryLog;
 
 const PEER_NAMES: [&str; 2] = ["Corner Bakery", "Bäckerei Müller"];
 const OWN_SIDE: Side = Side::Sequencer;
@@ -27,33 +27,10 @@ fn parse_day(text: &str) -> Date {
     date(2027, 1, text.parse().unwrap())
 }
 
-struct Log {
-    replay: Replay,
-    numbers: BTreeMap<DocumentKey, u64>,
-}
-
-impl History for Log {
-    fn find_document(&mut self, key: &DocumentKey) -> Option<DocumentRecord> {
-        self.replay.split().1.find_document(key)
-    }
-
-    fn read_rows(&self, queue: Queue, from: Position, limit: usize) -> Vec<(Position, Row)> {
-        self.replay.clone().split().1.read_rows(queue, from, limit)
-    }
-}
-
-impl AccountLog for Log {
-    fn list_numbers(&self, issuer: Side, kind: DocumentKind, prefix: &str, limit: usize) -> Vec<(String, u64)> {
-        let is_match = |key: &DocumentKey| (key.issuer, key.kind) == (issuer, kind) && key.number.starts_with(prefix);
-        let matches = self.numbers.iter().filter(|(key, _)| is_match(key)).take(limit);
-        matches.map(|(key, sequence)| (key.number.clone(), *sequence)).collect()
-    }
-}
-
 /// A firm with one trustline for each of [`PEER_NAMES`].
 struct Mill {
     firm: FirmView,
-    logs: RefCell<Vec<Log>>,
+    logs: RefCell<Vec<MemoryLog>>,
     /// The number of documents after which the next import is killed.
     document_limit: Option<usize>,
     /// The version for which the planners write. The log takes every document, as after the peer's upgrade.
@@ -69,8 +46,7 @@ impl LogReader for Mill {
         link: LinkId,
         query: impl FnOnce(&TrustlineState, &mut dyn AccountLog) -> T,
     ) -> Result<T, ReportError> {
-        let log = &mut self.logs.borrow_mut()[link.get_index()];
-        Ok(query(&log.replay.state.clone(), log))
+        Ok(self.logs.borrow_mut()[link.get_index()].read_account(query))
     }
 }
 
@@ -82,7 +58,7 @@ impl Mill {
     fn with_rules(rules: EntryRules) -> Self {
         let (source, bank_from, bank_posted_through, unassigned_credits) = Default::default();
         let firm = FirmView { source, bank_from, bank_posted_through, currency: "EUR".into(), today: parse_day("15") };
-        let logs = [1, 2].map(|id| Log { replay: Replay::new(TrustlineId([id; 16])), numbers: BTreeMap::new() });
+        let logs = [1, 2].map(|id| MemoryLog::new(TrustlineId([id; 16])));
         let logs = RefCell::new(logs.into());
         let mill = Self { firm, logs, document_limit: None, ledger_version: 7, rules, unassigned_credits };
         for (index, side) in [0, 1].into_iter().flat_map(|index| Side::ALL.map(|side| (index, side))) {
@@ -98,21 +74,12 @@ impl Mill {
     }
 
     fn append_entry(&self, index: usize, author: Side, operation: Operation) -> Result<(), Rejection> {
-        let log = &mut self.logs.borrow_mut()[index];
-        let sequence = log.replay.state.head.entry_count + 1;
-        let origin = match author {
-            Side::Sequencer => Origin::Sequencer,
-            Side::Follower => Origin::Follower { nonce: sequence, authenticator: Authenticator([0; 16]) },
-        };
-        let entry = Entry { booked_at: self.get_time(), origin, rules: self.rules, operation };
-        log.replay.apply(&entry)?;
-        log.numbers.extend(entry.get_index_items(sequence, false).map(|(key, _)| (key, sequence)));
-        Ok(())
+        self.logs.borrow_mut()[index].append_entry(self.get_time(), self.rules, author, operation)
     }
 
     /// Appends `document`, unless it is a repeat or has no effect.
     fn issue_document(&self, index: usize, issuer: Side, document: Document) -> Result<(), String> {
-        let earlier = self.logs.borrow_mut()[index].find_document(&document.get_key(issuer));
+        let earlier = self.logs.borrow_mut()[index].replay.split().1.find_document(&document.get_key(issuer));
         if earlier.is_some_and(|earlier| Submission::from(document.clone()).is_repeat_of(&earlier.document)) {
             return Ok(());
         }
@@ -123,7 +90,7 @@ impl Mill {
     }
 
     fn list_views(&self) -> Vec<AccountView> {
-        let build_view = |(log, index): (&Log, u8)| AccountView {
+        let build_view = |(log, index): (&MemoryLog, u8)| AccountView {
             link: LinkId(index.into()),
             id: TrustlineId([index + 1; 16]),
             side: OWN_SIDE,
