@@ -175,8 +175,9 @@ fn firms_that_keep_pushes_and_adapt_do_not_stop_the_others() {
 /// and any change of timing decides anew which ones do.
 #[track_caller]
 fn assert_no_seed_misses(attack: Attack, known_seeds: &[u64], bug_number: u32) {
-    let seeds = known_seeds.iter().copied().chain(12_000..13_000).par_bridge();
-    let missed_seed = seeds.find_any(|&seed| measure_score(seed, 300, attack, Evasion::ForgedFloods) < 90.0);
+    let is_missed = |&seed: &u64| measure_score(seed, 300, attack, Evasion::ForgedFloods) < 90.0;
+    let known_seed = known_seeds.iter().copied().find(is_missed);
+    let missed_seed = known_seed.or_else(|| (12_000..13_000).par_bridge().find_any(is_missed));
     assert_eq!(missed_seed, None, "bug {bug_number}");
 }
 
