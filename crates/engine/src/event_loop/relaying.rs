@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use sinbrook_protocol::{LinkId, PublicKey};
 
 use super::Engine;
-use crate::transport::{Call, ConnectionPath, Control, DialRequest, ForwardError, Packet, RELAY_SHUTDOWN_VERSION};
+use crate::transport::{Call, ConnectionPath, Control, DialRequest, ForwardError, Packet};
 
 impl Engine {
     /// As a relay, sends `call` if `target_key` is a connected partner.
@@ -23,11 +23,9 @@ impl Engine {
         Err(if may_be_running { ForwardError::NoCallback } else { ForwardError::NotConnected })
     }
 
-    /// As a relay, tells `partner_key` that its sessions are about to end, if its release can decode that.
+    /// As a relay, tells `partner_key` that its sessions are about to end.
     pub(super) fn send_relay_shutdown(&mut self, partner_key: PublicKey) {
-        if let Some(link) = self.find_peer_link(partner_key)
-            && self.node.get_trustline(link).record.ledger_version >= RELAY_SHUTDOWN_VERSION
-        {
+        if let Some(link) = self.find_peer_link(partner_key) {
             self.send_packet(link, &Packet::Control(Control::RelayShutdown));
         }
     }

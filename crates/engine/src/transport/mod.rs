@@ -8,7 +8,6 @@ mod table;
 
 pub(crate) use connection::{Connection, ConnectionPath, LENGTH_BYTES, decode_length, encode_message};
 pub(crate) use dial::{CallQueue, DialRequest, DialTarget, MAX_WAITING_CALLS};
-pub(crate) use packet::RELAY_SHUTDOWN_VERSION;
 pub use packet::{Call, Control, ForwardError, Packet, Selection};
 pub(crate) use records::find_record_size;
 pub use sinbrook_reports::connection::{ConnectionState, ConnectionStatus, DisconnectionCause};

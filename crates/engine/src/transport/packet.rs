@@ -7,9 +7,6 @@ use sinbrook_protocol::ledger::SignedHead;
 use sinbrook_protocol::wire::Frame;
 use sinbrook_store::address::AddressAnnouncement;
 
-/// The first ledger version whose nodes know [`Control::RelayShutdown`].
-pub const RELAY_SHUTDOWN_VERSION: u16 = 3;
-
 /// A message on an admitted connection.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Packet {
@@ -30,9 +27,9 @@ pub enum Control {
     Heartbeat,
     /// Answers a heartbeat.
     HeartbeatReply,
-    /// The sender is a relay that is about to stop. Only a peer with [`RELAY_SHUTDOWN_VERSION`] can decode it.
+    /// The sender is a relay that is about to stop.
     RelayShutdown,
-    /// The receiver's own signature on a log of which it has lost entries. It needs ledger version 5.
+    /// The receiver's own signature on a log of which it has lost entries.
     SignedHeadProof(SignedHead),
 }
 
