@@ -45,7 +45,7 @@ fn describe_status(service: &Service, node: &Node) -> Status {
         lifted_amount: Amount::ZERO,
         receivable_set_offs: SetOffShare::default(),
         payable_set_offs: SetOffShare::default(),
-        statistics: node.get_statistics().into(),
+        statistics: node.get_statistics().clone(),
     };
     for link in node.iter_links() {
         let trustline = node.get_trustline(link);

@@ -12,7 +12,7 @@ pub use clearing::{Clearing, ClearingState, TrustlineClearing};
 pub use documents::{InvoiceRequest, QueueReason, Receipt, RequestEffect, SaveState};
 pub use firm::{BackupStatus, Holder, NewKey, OwnAddresses, OwnKeys, Phrase, Recovery, RecoveryState};
 pub use sinbrook_reports::Page;
-pub use status::{SetOffShare, Statistics, Status};
+pub use status::{SetOffShare, Status};
 pub use trustlines::{
     ClosedBy, OpenReceipt, OpenRequest, SetOffChange, SetOffConsent, Totals, Trustline, TrustlineSide,
 };

@@ -1,10 +1,9 @@
 //! The totals and counters of a node.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::ledger::AccountSummary;
-use sinbrook_protocol::{Amount, PublicKey, node};
+use sinbrook_protocol::node::Statistics;
+use sinbrook_protocol::{Amount, PublicKey};
 use utoipa::ToSchema;
 
 use super::trustlines::Totals;
@@ -81,51 +80,5 @@ impl SetOffShare {
         self.set_off.0 = self.set_off.0.saturating_add(account.set_off_amount.0);
         self.paid_twice.0 = self.paid_twice.0.saturating_add(account.paid_set_off_amount.0);
         self.paid_twice_percent = (1e4 * self.paid_twice.0 as f64 / self.set_off.0.max(1) as f64).round() / 100.0;
-    }
-}
-
-/// The counters of one run of a node.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
-pub struct Statistics {
-    /// Messages sent, by kind.
-    pub sent_messages: BTreeMap<String, u64>,
-    /// Messages received.
-    pub received_message_count: u64,
-    /// Frames sent.
-    pub sent_frame_count: u64,
-    /// Transactions written.
-    pub commit_count: u64,
-    /// Lifts that this node initiated.
-    pub started_lift_count: u64,
-    /// Lifts for which this node's verdict was to commit.
-    pub committed_lift_count: u64,
-    /// Lifts for which this node's verdict was to abort.
-    pub aborted_lift_count: u64,
-    /// Lifts that changed only one of this node's edges.
-    pub split_lift_count: u64,
-    /// Unfinished lifts.
-    pub open_lift_count: u64,
-    /// The receivables that lifts cancelled in this run. `/v1/cleared` has all debt that the firm has cleared.
-    #[serde(deserialize_with = "Amount::deserialize_total")]
-    pub cleared_amount: Amount,
-    /// Connections that this node closed after an unanswered ping.
-    pub timeout_count: u64,
-}
-
-impl From<&node::Statistics> for Statistics {
-    fn from(statistics: &node::Statistics) -> Self {
-        Self {
-            sent_messages: statistics.sent_messages.iter().map(|(kind, count)| (kind.to_string(), *count)).collect(),
-            received_message_count: statistics.received_message_count,
-            sent_frame_count: statistics.sent_frame_count,
-            commit_count: statistics.commit_count,
-            started_lift_count: statistics.started_lift_count,
-            committed_lift_count: statistics.committed_lift_count,
-            aborted_lift_count: statistics.aborted_lift_count,
-            split_lift_count: statistics.split_lift_count,
-            open_lift_count: statistics.open_lift_count,
-            cleared_amount: statistics.cleared_amount,
-            timeout_count: statistics.timeout_count,
-        }
     }
 }

@@ -1,7 +1,5 @@
 //! Reservations, and how much of an edge lifts may cancel or restore.
 
-use std::ops::RangeInclusive;
-
 use serde::{Deserialize, Serialize};
 
 use super::{Applied, Provisional, Rejection, TrustlineState};
@@ -76,12 +74,8 @@ pub(super) struct ReservedSums {
 impl TrustlineState {
     /// Returns the sum of the open reservations that would cancel debt of `debtor`, unlocked ones included.
     pub fn get_reserved_amount(&self, debtor: Side) -> Amount {
-        self.sum_by_direction(debtor, Direction::Cancel)
-    }
-
-    /// Returns the sum of the open reservations that would restore debt of `debtor`.
-    pub fn get_restoring_amount(&self, debtor: Side) -> Amount {
-        self.sum_by_direction(debtor, Direction::Restore)
+        let is_counted = |open: &&Reservation| (open.debtor, open.reserve.direction) == (debtor, Direction::Cancel);
+        self.reservations.iter().filter(is_counted).map(|reservation| reservation.reserve.amount).sum()
     }
 
     /// Returns what lifts have cancelled of the debt of `debtor`, and no set-off has made final yet.
@@ -120,13 +114,6 @@ impl TrustlineState {
         self.compute_capacity(upstream, now).0
     }
 
-    /// Returns the range within which new lifts may move the debt of `debtor` at `now`.
-    pub fn get_lift_range(&self, debtor: Side, now: Time) -> RangeInclusive<Amount> {
-        let [decrease, increase] = [debtor.get_opposite(), debtor].map(|side| self.get_lift_capacity(side, now));
-        let debt = self.get_debt(debtor);
-        debt - decrease.cancel - decrease.restore..=debt + increase.cancel + increase.restore
-    }
-
     /// Returns the open reservation of `lift_id`.
     pub fn find_reservation(&self, lift_id: LiftId) -> Option<&Reservation> {
         self.reservations.iter().find(|reservation| reservation.reserve.lift_id == lift_id)
@@ -150,11 +137,6 @@ impl TrustlineState {
     pub(super) fn get_lifted_claims(&self, debtor: Side) -> Amount {
         let ReservedSums { locked, restored, .. } = self.sum_reservations(debtor.get_opposite());
         self.get_provisional_amount(debtor) + locked - restored
-    }
-
-    fn sum_by_direction(&self, debtor: Side, direction: Direction) -> Amount {
-        let is_counted = |open: &&Reservation| (open.debtor, open.reserve.direction) == (debtor, direction);
-        self.reservations.iter().filter(is_counted).map(|reservation| reservation.reserve.amount).sum()
     }
 
     /// Returns the capacity, and the provisional amount of `upstream` that a cancel takes back first.

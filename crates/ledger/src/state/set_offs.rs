@@ -26,11 +26,6 @@ impl TrustlineState {
         dates.flatten().map(Date::get_start).filter(|time| *time > self.booked_at).min()
     }
 
-    /// Returns the last day on which no further entry can be booked.
-    pub fn get_closed_date(&self) -> Date {
-        self.booked_at.get_date().add_days(-1)
-    }
-
     /// Returns whether both firms have open claims that nothing holds, whatever the set-off terms and the lifts leave.
     pub fn may_have_mutual_claims(&self) -> bool {
         self.items.clearable.0.iter().all(|total| total.0 > 0)

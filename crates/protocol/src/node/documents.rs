@@ -1,7 +1,7 @@
 //! What the node's owner can ask about documents, and can take back.
 
 use sinbrook_ledger::{
-    Amount, Document, DocumentKey, DocumentKind, DocumentRecord, Effects, HoldReason, LinkId, PendingView, Side,
+    Amount, Document, DocumentKey, DocumentKind, DocumentRecord, Effects, LinkId, PendingView, Side,
 };
 
 use super::Node;
@@ -23,19 +23,9 @@ impl Node {
         self.links[link.get_index()].replica.find_own_document(document, &self.effects)
     }
 
-    /// See [`Replica::get_holdable_amount`](sinbrook_ledger::Replica::get_holdable_amount).
-    pub fn get_holdable_amount(&self, link: LinkId, reason: HoldReason, invoices: &[String]) -> Amount {
-        self.links[link.get_index()].replica.get_holdable_amount(reason, invoices, &self.effects)
-    }
-
     /// See [`Replica::is_log_complete`](sinbrook_ledger::Replica::is_log_complete).
     pub fn is_log_complete(&self, link: LinkId) -> bool {
         self.links[link.get_index()].replica.is_log_complete()
-    }
-
-    /// Returns the number of entries of `link` at this end, confirmed or not.
-    pub fn get_log_length(&self, link: LinkId) -> u64 {
-        self.links[link.get_index()].replica.get_latest_state().head.entry_count
     }
 
     /// See [`Replica::store_documents`](sinbrook_ledger::Replica::store_documents).

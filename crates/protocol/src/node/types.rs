@@ -1,6 +1,10 @@
 //! The inputs and outputs of a [`Node`](super::Node).
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use super::Duplicate;
 pub use crate::ledger::{DocumentState, RequestId, SubmitError};
@@ -133,10 +137,11 @@ pub enum PeerClearing {
 }
 
 /// The counters of one run of a node.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Statistics {
     /// Messages sent, by kind.
-    pub sent_messages: BTreeMap<&'static str, u64>,
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub sent_messages: BTreeMap<Cow<'static, str>, u64>,
     /// Messages received.
     pub received_message_count: u64,
     /// Frames sent.
@@ -154,6 +159,7 @@ pub struct Statistics {
     /// Unfinished lifts.
     pub open_lift_count: u64,
     /// The receivables that lifts cancelled in entries that both ends have. Each edge counts at its creditor.
+    #[serde(deserialize_with = "Amount::deserialize_total")]
     pub cleared_amount: Amount,
     /// Connections that this node closed after an unanswered ping.
     pub timeout_count: u64,

@@ -63,12 +63,7 @@ pub struct ScoreReport {
 }
 
 impl ScoreReport {
-    /// Scores `samples`, of which the last one is the final state, against the balances when the clock started.
-    pub fn new(workload: &Workload, balances_before: &[Amount], samples: &[Sample]) -> Self {
-        Self::from_optimum(compute_total_debt(balances_before), workload.compute_optimum(balances_before), samples)
-    }
-
-    /// Does the same as [`ScoreReport::new`] if the optimum is known.
+    /// Scores `samples`, of which the last one is the final state, against the debt and the optimum when the clock started.
     pub fn from_optimum(debt_before: Amount, optimum: Amount, samples: &[Sample]) -> Self {
         let mut timeline: Vec<_> = samples
             .iter()

@@ -296,7 +296,7 @@ impl<'a> Run<'a> {
         let kinds = self.simulation.get_statistics(firm).flat_map(|statistics| statistics.sent_messages.keys());
         let count_kind = |kind: &str| count(&|statistics| statistics.sent_messages.get(kind).copied().unwrap_or(0));
         NodeCounters {
-            sent_messages: kinds.map(|&kind| (kind.into(), count_kind(kind))).filter(|&(_, sum)| sum > 0).collect(),
+            sent_messages: kinds.map(|kind| (kind.to_string(), count_kind(kind))).filter(|&(_, sum)| sum > 0).collect(),
             received_message_count: count(&|statistics| statistics.received_message_count),
             sent_frame_count: count(&|statistics| statistics.sent_frame_count),
             commit_count: count(&|statistics| statistics.commit_count),

@@ -7,9 +7,9 @@ use std::time::Duration;
 use futures_util::TryStreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use sinbrook_client::api::Statistics;
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::ledger::MAX_HOP_COUNT;
+use sinbrook_protocol::node::Statistics;
 use sinbrook_protocol::{Amount, Time};
 use sinbrook_simulator::checker::get_resolution_timeout;
 use sinbrook_simulator::report::{NodeCounters, Phase, SilenceReport, TrafficTally};
@@ -64,7 +64,7 @@ impl NodeState {
         for (kind, count) in &current.sent_messages {
             let increase = count.saturating_sub(previous.sent_messages.get(kind).copied().unwrap_or(0));
             if increase > 0 {
-                *counters.sent_messages.entry(kind.clone()).or_default() += increase;
+                *counters.sent_messages.entry(kind.to_string()).or_default() += increase;
             }
         }
         counters.received_message_count +=

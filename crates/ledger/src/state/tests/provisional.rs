@@ -18,6 +18,13 @@ fn get_provisional(log: &Log) -> [i64; 2] {
     [state.get_provisional_amount(BUYER).0, state.get_lift_capacity(BUYER, log.now).restore.0]
 }
 
+/// Returns the lowest and the highest debt of the buyer that new lifts can cause.
+fn get_lift_range(log: &Log) -> [i64; 2] {
+    let [decrease, increase] = [SELLER, BUYER].map(|side| log.replay.state.get_lift_capacity(side, log.now));
+    let debt = log.replay.state.get_debt(BUYER);
+    [(debt - decrease.cancel - decrease.restore).0, (debt + increase.cancel + increase.restore).0]
+}
+
 #[test]
 fn lift_names_no_invoice_until_its_cut_off() {
     let mut log = create_log();
@@ -25,7 +32,7 @@ fn lift_names_no_invoice_until_its_cut_off() {
         (log.get_debt(), get_provisional(&log), log.list_remainders(["A", "B"])),
         ([300; 2], [600; 2], [400, 500])
     );
-    assert_eq!(log.replay.state.get_lift_range(BUYER, log.now), Amount(0)..=Amount(900));
+    assert_eq!(get_lift_range(&log), [0, 900]);
     assert!(log.reserve_lift(SELLER, 1, Restore, 1).is_err() && log.reserve_lift(BUYER, 1, Restore, 601).is_err());
     log.reserve_lift(BUYER, 1, Restore, 150).unwrap();
     assert!(log.settle_lift(1, true).is_provisional);
@@ -35,7 +42,7 @@ fn lift_names_no_invoice_until_its_cut_off() {
     assert_eq!((log.now, get_provisional(&log)), (Date(101).get_start(), [450, 0]));
     log.append_set_off().unwrap();
     assert_eq!((log.get_debt(), get_provisional(&log), log.list_remainders(["A", "B"])), ([450; 2], [0; 2], [0, 450]));
-    assert_eq!((log.replay.state.get_closed_date(), log.replay.state.get_set_off_time()), (Date(100), None));
+    assert_eq!((log.replay.state.booked_at.get_date(), log.replay.state.get_set_off_time()), (Date(101), None));
 }
 
 #[test]
@@ -96,7 +103,7 @@ fn credits_and_disputes_apply_first_and_what_they_uncover_becomes_credit() {
     {
         let mut log = create_log();
         log.issue_valid(issuer, body);
-        assert_eq!((log.get_debt()[1], log.replay.state.get_lift_range(BUYER, log.now).end().0), (0, 500 + remainder));
+        assert_eq!((log.get_debt()[1], get_lift_range(&log)[1]), (0, 500 + remainder));
         log.issue_valid(BUYER, DocumentBody::Finalize);
         let account = log.replay.state.get_account(SELLER);
         assert_eq!(log.list_remainders(["A", "B"]), [remainder, 0]);

@@ -111,8 +111,8 @@ fn run_until_time(simulation: &mut Simulation, end: Time) -> anyhow::Result<()> 
         if frame_count > max_frame_count {
             let mut counts = Counts::new();
             let runs = (0..simulation.get_firm_count()).flat_map(|firm| simulation.get_statistics(firm));
-            for (&kind, count) in runs.flat_map(|run| &run.sent_messages) {
-                *counts.entry(kind.into()).or_default() += count;
+            for (kind, count) in runs.flat_map(|run| &run.sent_messages) {
+                *counts.entry(kind.to_string()).or_default() += count;
             }
             bail!("traffic: the network has sent {frame_count} frames with {counts:?}");
         }
