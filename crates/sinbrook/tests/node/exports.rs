@@ -12,7 +12,9 @@ use crate::books::get_stdout;
 use crate::data_directory::{read_files, reset_directory, write_backup};
 use crate::disk_faults::{DiskFaults, compile_library};
 use crate::recovery::store_record;
-use crate::support::{TestNode, create_pair, get_error, launch_pair, open_trustline, wait_for_agreement, wait_until};
+use crate::support::{
+    TestNode, create_pair, format_day, get_error, launch_pair, open_trustline, wait_for_agreement, wait_until,
+};
 
 /// Sends an HTTP/1.0 request for `target`, and returns the response's header in lower case, and its unread body.
 fn start_download(node: &TestNode, target: &str) -> (String, BufReader<TcpStream>) {
@@ -49,12 +51,6 @@ fn post_bill(node: &TestNode, peer: &TestNode, trustline: TrustlineId, number: &
     wait_for_agreement(node, peer, trustline);
 }
 
-/// Returns the UTC date that is `day_count` days after today.
-fn format_date(day_count: i64) -> String {
-    let time = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(24 * day_count);
-    time.to_zoned_datetime(jiff::tz::TimeZone::UTC).date().to_string()
-}
-
 #[test]
 fn only_a_confirmed_export_with_the_full_token_moves_late_set_offs() {
     // To the API, each entry is four days old when it arrives.
@@ -68,7 +64,7 @@ fn only_a_confirmed_export_with_the_full_token_moves_late_set_offs() {
     [&mut node, &mut peer].into_iter().for_each(|node| _ = node.stop(Signal::TERM));
     node.start();
 
-    let (last_date, next_date) = (format_date(2), format_date(3));
+    let (last_date, next_date) = (format_day(2), format_day(3));
     let export =
         |node: &TestNode, period: &[&str]| get_stdout(node.build_command(&[&["export", "xero"], period].concat()));
     let read_journal = |node: &TestNode| get_stdout(node.build_command(&["journal", "--to", &last_date]));
@@ -80,7 +76,7 @@ fn only_a_confirmed_export_with_the_full_token_moves_late_set_offs() {
         start_download_with_token(&node, &format!("/v1/notices/export?layout=xero&to={last_date}"), &token);
     assert!(header.starts_with("http/1.0 200"), "{header}");
     export(&node, &["--allow-provisional"]);
-    export(&node, &["--allow-provisional", "--to", &format_date(4)]);
+    export(&node, &["--allow-provisional", "--to", &format_day(4)]);
     read_journal(&node);
     post_bill(&node, &peer, trustline, "BILL-2");
     let closed_rows = export(&node, &["--to", &last_date]);
@@ -120,10 +116,10 @@ fn set_off_that_returns_after_the_export_of_a_stale_trustline_stops_the_next_exp
         let count_rows = |node: &TestNode, options: &[&str]| {
             get_stdout(node.build_command(&[&["export", "xero"], options].concat())).matches("BILL-1").count()
         };
-        assert_eq!(count_rows(&node, &["--to", &format_date(1), "--allow-stale"]), 0);
+        assert_eq!(count_rows(&node, &["--to", &format_day(1), "--allow-stale"]), 0);
         peer.start();
         post_bill(&node, &peer, trustline, "BILL-1");
-        let (day, id) = (&*format_date(2), &*trustline.to_string());
+        let (day, id) = (&*format_day(2), &*trustline.to_string());
         let query = [("layout", "xero"), ("from", day), ("to", day), ("trustline_id", id)];
         assert_eq!(
             get_error(node.client.get::<Value>("/v1/notices/export", &query)),
@@ -141,7 +137,7 @@ fn backdated_set_off_of_a_new_trustline_is_in_the_next_export_after_a_restart() 
     let [mut node, mut peer] = create_pair();
     node.environment = vec![("LD_PRELOAD", compile_library(&node, "fast_clock.c"))];
     [&mut node, &mut peer].into_iter().for_each(TestNode::start);
-    let periods = [["--to".into(), format_date(2)], ["--from".into(), format_date(3)]];
+    let periods = [["--to".into(), format_day(2)], ["--from".into(), format_day(3)]];
     let count_rows = |node: &TestNode, [option, date]: &[String; 2]| {
         get_stdout(node.build_command(&["export", "xero", "--allow-provisional", option, date])).matches("SO-").count()
     };
@@ -158,7 +154,7 @@ fn backdated_set_off_of_a_new_trustline_is_in_the_next_export_after_a_restart() 
 #[test]
 fn journal_of_an_unfinished_period_is_refused_or_continued_by_the_next() {
     let ([mut node, peer], trustline) = launch_pair();
-    let (last_date, next_date) = (format_date(1), format_date(2));
+    let (last_date, next_date) = (format_day(1), format_day(2));
     for (path, query) in [("/v1/journal", ("to", &*last_date)), ("/v1/notices/export", ("layout", "xero"))] {
         assert_eq!(get_error(node.client.get::<Value>(path, &[query])), (409, "not_final".into()));
     }
@@ -181,7 +177,7 @@ fn journal_is_refused_while_an_entry_of_its_period_is_in_flight() {
     node.environment = vec![("LD_PRELOAD", compile_library(&node, "fast_clock.c"))];
     [&mut node, &mut peer].into_iter().for_each(TestNode::start);
     let trustline = open_trustline(&node, &peer);
-    let (last_date, path) = (format_date(2), format!("/v1/journal?to={}", format_date(2)));
+    let (last_date, path) = (format_day(2), format!("/v1/journal?to={}", format_day(2)));
     // A kill of the paused follower leaves the entry in the sequencer's tail.
     peer.send_signal(Signal::STOP);
     std::thread::scope(|scope| {
@@ -210,7 +206,7 @@ fn journal_of_the_day_on_which_a_follower_was_suspended_waits_for_the_sequencer(
     fs::write(clock_path, "").unwrap();
     follower.send_signal(Signal::CONT);
     wait_until("the connection has ended", || follower.get_status().connected_count == 0);
-    let path = format!("/v1/journal?to={}", format_date(2));
+    let path = format!("/v1/journal?to={}", format_day(2));
     assert!(start_download(&follower, &path).0.starts_with("http/1.0 409"));
     sequencer.start();
     wait_for_agreement(&sequencer, &follower, trustline);
@@ -233,7 +229,7 @@ fn moved_directory_of_an_old_restore_refuses_no_journal() {
     let copied_at = std::time::SystemTime::now() + std::time::Duration::from_hours(4 * 24);
     read_files(&node).iter().for_each(|(path, _)| fs::File::open(path).unwrap().set_modified(copied_at).unwrap());
     node.start();
-    assert!(start_download(&node, &format!("/v1/journal?to={}", format_date(2))).0.starts_with("http/1.0 200"));
+    assert!(start_download(&node, &format!("/v1/journal?to={}", format_day(2))).0.starts_with("http/1.0 200"));
 }
 
 #[test]
@@ -241,10 +237,10 @@ fn journal_changes_no_later_journal() {
     let ([node, peer], trustline) = launch_pair();
     let read_journal =
         |period: &[&str]| get_stdout(node.build_command(&[&["journal", "--allow-provisional"], period].concat()));
-    read_journal(&["--to", &format_date(0)]);
+    read_journal(&["--to", &format_day(0)]);
     node.post_invoice(trustline, "INV-1", "10").unwrap();
     wait_for_agreement(&node, &peer, trustline);
-    let (today, tomorrow) = (format_date(0), format_date(1));
+    let (today, tomorrow) = (format_day(0), format_day(1));
     assert!(!read_journal(&["--from", &tomorrow, "--to", &tomorrow]).contains("INV-1"));
     assert!(read_journal(&["--to", &today]).contains("INV-1"));
 }
@@ -267,7 +263,7 @@ fn export_after_a_restore_does_not_omit_a_newer_trustline_silently() {
     let is_confirmed = header.contains("sinbrook-stale-trustline-count: 0\r");
     let has_invoice = std::io::read_to_string(body).unwrap().contains("INV-1");
     assert!(has_invoice || !is_confirmed, "a journal without a warning lacks the invoice");
-    let query = [("layout", "xero"), ("to", &*format_date(-2))];
+    let query = [("layout", "xero"), ("to", &*format_day(-2))];
     for (path, query) in [("/v1/journal", &query[1..]), ("/v1/notices/export", &query[..])] {
         assert_eq!(get_error(node.client.get::<Value>(path, query)), (503, "catching_up".into()));
     }
@@ -277,7 +273,7 @@ fn export_after_a_restore_does_not_omit_a_newer_trustline_silently() {
     node.environment = vec![("LD_PRELOAD", compile_library(&node, "fast_clock.c"))];
     [&mut node, &mut peer].into_iter().for_each(TestNode::start);
     wait_for_agreement(&node, &peer, trustline);
-    let (header, body) = start_download(&node, &format!("/v1/journal?to={}", format_date(2)));
+    let (header, body) = start_download(&node, &format!("/v1/journal?to={}", format_day(2)));
     assert!(header.contains("sinbrook-stale-trustline-count: 0\r"), "{header}");
     assert!(std::io::read_to_string(body).unwrap().contains("INV-1"));
 }

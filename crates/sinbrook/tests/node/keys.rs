@@ -64,10 +64,7 @@ pub fn restart_without_ledger(node: &mut TestNode) {
         crate::recovery::store_record(node);
     }
     node.stop(Signal::KILL);
-    let paths = fs::read_dir(&node.data_directory).unwrap().map(|entry| entry.unwrap().path());
-    paths
-        .filter(|path| path.to_str().unwrap().contains("ledger.sqlite"))
-        .for_each(|path| fs::remove_file(path).unwrap());
+    crate::recovery::take_ledger(node);
     node.start();
 }
 

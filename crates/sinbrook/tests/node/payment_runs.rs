@@ -4,11 +4,9 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::read_to_string;
 
-use jiff::ToSpan;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use sinbrook_client::ClientError;
-use sinbrook_formats::calendar::{read_wall_clock, to_civil_date};
 use sinbrook_protocol::{Amount, TrustlineId};
 use sinbrook_service::payment_runs::{PaymentRun, RunResult, RunState, RunSummary};
 
@@ -17,14 +15,10 @@ use crate::data_directory::{read_files, reset_directory};
 use crate::disk_faults::DiskFaults;
 use crate::recovery::{has_attention_item, store_record, take_ledger};
 use crate::rollbacks::wait_until_recovered;
-use crate::support::{TestNode, get_error, open_trustline, wait_for_agreement, wait_until};
+use crate::support::{TestNode, format_day, get_error, open_trustline, wait_for_agreement, wait_until};
 
 const IBAN: &str = "DE89370400440532013000";
 const OTHER_IBAN: &str = "GB82WEST12345698765432";
-
-fn format_day(offset_days: i64) -> String {
-    (to_civil_date(read_wall_clock().get_date()) + offset_days.days()).to_string()
-}
 
 fn get_path(node: &TestNode, name: &str) -> String {
     node.data_directory.with_file_name(name).to_str().unwrap().into()

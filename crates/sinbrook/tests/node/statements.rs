@@ -3,19 +3,12 @@
 use std::collections::BTreeMap;
 use std::process::{Command, Stdio};
 
-use jiff::ToSpan;
 use rustix::process::Signal;
 use serde_json::Value;
-use sinbrook_formats::calendar::{read_wall_clock, to_civil_date};
 use sinbrook_protocol::{Amount, TrustlineId};
 
 use crate::import::run_import;
-use crate::support::{TestNode, open_trustline, wait_for_agreement, wait_until};
-
-/// Returns the date that is `day_count` days after today.
-fn format_day(day_count: i64) -> String {
-    (to_civil_date(read_wall_clock().get_date()) + day_count.days()).to_string()
-}
+use crate::support::{TestNode, format_day, open_trustline, wait_for_agreement, wait_until};
 
 /// Returns an export with `rows` of customer, number and open amount, which are inside their clearing windows.
 fn build_export(rows: impl IntoIterator<Item = impl AsRef<str>>) -> String {

@@ -7,10 +7,12 @@ use std::process::{Child, Command, ExitStatus};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
+use jiff::ToSpan;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use sinbrook_client::api::{Status, Trustline};
 use sinbrook_client::{Client, ClientError};
+use sinbrook_formats::calendar::{read_wall_clock, to_civil_date};
 use sinbrook_protocol::{PublicKey, Signer, TrustlineId};
 use sinbrook_reports::entries::LogEntry;
 use sinbrook_store::config::{Config, load_identity};
@@ -41,6 +43,11 @@ pub fn build_command(arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_sinbrook"));
     command.args(arguments);
     command
+}
+
+/// Returns the UTC date that is `day_count` days after today.
+pub fn format_day(day_count: i64) -> String {
+    (to_civil_date(read_wall_clock().get_date()) + day_count.days()).to_string()
 }
 
 /// Returns the HTTP status and the error code of a failed request.
