@@ -65,21 +65,26 @@ fn get_maturity(terms: SetOffTerms, key: ItemKey, item: &OpenItem) -> Option<Tim
 impl OpenItems {
     /// Returns what is held, awaits approval or is immature.
     pub fn get_excluded_amount(&self) -> i128 {
-        self.open.iter().map(|(&key, item)| item.remainder - self.get_mature_amount(key)).sum()
+        self.open.values().map(|item| item.remainder).sum::<i128>() - self.sum_free_amounts(|item| !item.is_immature)
     }
 
     /// Returns what a set-off may pay.
     pub fn sum_mature_amounts(&self) -> i128 {
-        let sum_items =
-            |get_amount: &dyn Fn(ItemKey) -> i128| self.open.keys().map(|&key| get_amount(key)).sum::<i128>();
-        let mature_amount = sum_items(&|key| self.get_mature_amount(key));
+        let mature_amount = self.sum_free_amounts(|item| !item.is_immature);
         if !self.deducts_excess_holds {
             return mature_amount;
         }
         let get_excess = |key| {
             (self.sum_shares(key, |share| share.is_of_side(HoldReason::Payment)) - self.open[&key].remainder).max(0)
         };
-        (sum_items(&|key| self.get_free_amount(key)) - sum_items(&get_excess)).clamp(0, mature_amount)
+        (self.sum_free_amounts(|_| true) - self.open.keys().copied().map(get_excess).sum::<i128>())
+            .clamp(0, mature_amount)
+    }
+
+    /// Sums [`Self::get_free_amount`] over the selected items without a lookup for each, because every entry needs it.
+    fn sum_free_amounts(&self, is_selected: impl Fn(&OpenItem) -> bool) -> i128 {
+        let items = self.open.iter().filter(|(_, item)| !item.is_unapproved && is_selected(item));
+        items.map(|(&key, item)| (item.remainder - self.sum_shares(key, |_| true)).max(0)).sum()
     }
 
     pub fn start_entry(&mut self, now: Time, rules: EntryRules) {
