@@ -34,8 +34,10 @@ The checksums of rows and blocks stay. They cover a ledger that is not converted
 | CPU for a commit of one entry, 15 trustlines (us) | 234, 199, 163 | 182, 190, 187 |
 | CPU for each entry in commits of 100, 300 trustlines (us) | 76, 75, 73 | 79, 52, 75 |
 | Creating and opening a ledger (ms) | 57, 44, 51, 65, 25, 62 | 52, 63, 62, 87, 75, 80 |
+| Opening and closing a ledger of 40 MB (ms) | 79, 84, 70 | 64, 68, 66 |
 
-A page has 0.4% less room. A start reads no more of the main file than before.
+Converting that ledger of 500,000 invoices takes 0.7 to 0.9 s. Both starts above had a large WAL; the conversion now truncates its own, and the start takes 28 to 32 ms.
+With files limited to 30 MB, the ledger opened with format 8, and the next start converted it. A page has 0.4% less room. A start reads no more of the main file than before.
 
 ## Limits
 A page that keeps an earlier valid content is not found. A backup by another process can copy a frame of the WAL that is damaged and not yet checked.

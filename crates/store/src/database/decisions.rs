@@ -57,17 +57,25 @@ fn format_lines(connection: &Connection, prefixes: &[String]) -> Result<String, 
     Ok(text)
 }
 
-/// Merges the copy in `data_directory` into the ledger of `connection`, and then makes it equal to the result. That
-/// drops replaced lines, and one that a crash has left incomplete.
+fn read_copy(data_directory: &Path) -> io::Result<Vec<u8>> {
+    match fs::read(data_directory.join(FILE_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        result => result,
+    }
+}
+
+/// Merges the copy in `data_directory` into the ledger of `connection`.
 pub(super) fn merge_copy(connection: &Connection, data_directory: &Path) -> Result<(), StoreError> {
-    let bytes = match fs::read(data_directory.join(FILE_NAME)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-        result => result?,
-    };
+    let bytes = read_copy(data_directory)?;
     let records = bytes.split(|byte| *byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok());
-    apply_writes(connection, records.filter(is_decision).map(|record| Write::MergeRecord(record.into())))?;
+    apply_writes(connection, records.filter(is_decision).map(|record| Write::MergeRecord(record.into())))
+}
+
+/// Makes the merged copy equal to the ledger, which drops replaced lines and one that a crash has left incomplete. Only the
+/// writer may call it.
+pub(super) fn compact_copy(connection: &Connection, data_directory: &Path) -> Result<(), StoreError> {
     let text = format_lines(connection, &SECTIONS.map(|section| format!("{SETTING_PREFIX}{section}")))?;
-    if text.as_bytes() != bytes {
+    if text.as_bytes() != read_copy(data_directory)? {
         write_private_file(data_directory, FILE_NAME, &text).map_err(io::Error::other)?;
     }
     Ok(())

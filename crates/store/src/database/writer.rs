@@ -79,12 +79,15 @@ impl Store {
         }
         let format_version = schema::read_format(&connection, &path)?;
         let salt = recover_database(&connection, format_version, &read_log(data_directory)?, Some(data_directory))?;
+        decisions::compact_copy(&connection, data_directory)?;
         if format_version < FORMAT_VERSION {
             if let Err(error) = reserve_checksums(connection) {
                 tracing::warn!("the ledger has no page checksums until a start has room for two copies of it: {error}");
             }
             connection = open_writer(data_directory)?;
-            if let Err(error) = connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)") {
+            // The WAL has the size of the ledger, or has filled the disk. A reader is not waited for.
+            let sql = "PRAGMA busy_timeout = 0; PRAGMA wal_checkpoint(TRUNCATE); PRAGMA busy_timeout = 5000";
+            if let Err(error) = connection.execute_batch(sql) {
                 tracing::warn!("the converted ledger stays in its WAL until the next checkpoint: {error}");
             }
         }

@@ -217,3 +217,21 @@ fn files_of_earlier_releases_are_deleted_only_once_their_records_are_durable() {
     let settings = Reader::open(image.path()).unwrap().read_settings("ended_documents").unwrap();
     assert_eq!(Vec::from_iter(settings.into_iter().map(|(key, _)| key)), [format!("{id}/7"), format!("{id}/9")]);
 }
+
+/// The node may append a line between the backup's read of that file and its write.
+#[test]
+fn backup_leaves_the_copy_of_the_decisions_unchanged() {
+    let (directory, output_directory) = (tempdir().unwrap(), tempdir().unwrap());
+    let mut store = Store::open(directory.path()).unwrap();
+    for stamp in [Time(1), Time(2)] {
+        let key = "settings/contacts/clearing_switch".into();
+        let record = sinbrook_protocol::storage::Record { key, stamp, value: None };
+        store.commit(WriteBatch { writes: vec![Write::Record(record.into())] }).unwrap();
+    }
+    let count_lines = || fs::read_to_string(directory.path().join("decisions.jsonl")).unwrap().lines().count();
+    copy_ledger(directory.path(), &output_directory.path().join("copy")).unwrap();
+    assert_eq!(count_lines(), 2);
+    drop(store);
+    drop(Store::open(directory.path()).unwrap());
+    assert_eq!(count_lines(), 1);
+}
