@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sinbrook_ledger::{Amount, Time};
 
-use crate::config::{URGENT_RESTORE_COST, URGENT_STOP_DIVISOR};
+use crate::config::{BINDING_THRESHOLD_DIVISOR, URGENT_RESTORE_COST, URGENT_STOP_DIVISOR};
 
 /// What waits after the last batch.
 #[derive(Debug, Default)]
@@ -21,6 +21,8 @@ pub struct Hold {
     pub half_life: Duration,
     /// Whether no excess stops, and walks take a small amount that is a trustline's whole debt.
     pub is_full: bool,
+    /// Whether limits bind and credit is not urgent, so that walks take such whole debts too, and have a lower threshold.
+    pub do_limits_bind: bool,
     /// Whether credit is urgent, so that less excess stops and restores cost more.
     pub is_urgent: bool,
 }
@@ -39,7 +41,13 @@ impl Hold {
 
     /// Returns the least pending amount that a walk takes at `now`.
     pub fn get_min_amount(&self, now: Time) -> Amount {
-        Amount(self.small_amount.0 >> self.count_halvings(now))
+        let divisor = if self.do_limits_bind { BINDING_THRESHOLD_DIVISOR } else { 1 };
+        Amount((self.small_amount.0 / divisor) >> self.count_halvings(now))
+    }
+
+    /// Returns whether walks take a smaller amount that is a trustline's whole debt.
+    pub fn takes_whole_debts(&self) -> bool {
+        self.is_full || self.do_limits_bind
     }
 
     /// Returns the next time after `now` at which [`Hold::get_min_amount`] falls.

@@ -337,7 +337,7 @@ impl BatchScheduler {
         }
         // A heartbeat changes no threshold, because each change makes walks try the waiting plan again.
         let is_renewal = self.admitted_at < started_at && started_at < hold.end;
-        let is_descending = if is_renewal { hold.descent_start < hold.end } else { self.estimator.do_limits_bind() };
+        let is_descending = if is_renewal { hold.descent_start < hold.end } else { self.estimator.is_credit_urgent() };
         hold.end = if has_hold { started_at + HOLD_TIME.mul_f64(context.period_scale) } else { started_at };
         hold.descent_start = if is_descending { self.admitted_at } else { hold.end };
         if !is_renewal {
@@ -345,6 +345,7 @@ impl BatchScheduler {
             hold.half_life = Duration::from_millis(HOLD_HALF_LIFE.mul_f64(context.period_scale).as_millis() as u64);
             hold.is_full = self.full_started_at >= Some(self.admitted_at);
             hold.is_urgent = self.estimator.is_credit_urgent();
+            hold.do_limits_bind = self.estimator.do_limits_bind() && !hold.is_urgent;
         }
     }
 }

@@ -51,6 +51,8 @@ pub const OWN_FREQUENT_WEIGHT: f64 = 0.0625;
 /// Limits bind if the first percentage of the invoices is near them. Credit is *urgent* if the second is also frequent.
 pub const NEAR_LIMIT_PERCENT: f64 = 7.5;
 pub const FREQUENT_PERCENT: f64 = 10.0;
+/// Where limits bind and credit is not urgent, the threshold of the walks is lower by this factor.
+pub const BINDING_THRESHOLD_DIVISOR: i64 = 8;
 /// While credit is urgent, a restore costs this many further levels, so a loop must cancel six edges for each one.
 pub const URGENT_RESTORE_COST: i64 = 100;
 /// The largest excess that stops is then smaller by this factor.
