@@ -81,6 +81,11 @@ pub(super) fn compact_copy(connection: &Connection, data_directory: &Path) -> Re
     Ok(())
 }
 
+/// Creates the copy in `data_directory` if it is absent. The caller syncs the directory, so the first decision need not.
+pub(super) fn create_copy(data_directory: &Path) -> Result<(), StoreError> {
+    Ok(create_private_file(&data_directory.join(FILE_NAME))?)
+}
+
 /// Durably appends the committed decisions with `keys` to the copy in `data_directory`.
 pub(super) fn append_copy(connection: &Connection, data_directory: &Path, keys: &[String]) -> Result<(), StoreError> {
     if keys.is_empty() {

@@ -95,6 +95,7 @@ impl Store {
         // A killed process may have left a commit unsynced, and the node is about to rely on it.
         wal.sync()?;
         let log = Log::create(data_directory, salt)?;
+        decisions::create_copy(data_directory)?;
         sync_database_directory(data_directory)?;
         legacy::delete_files(data_directory)?;
         let data_directory = data_directory.into();

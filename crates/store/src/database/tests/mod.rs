@@ -275,7 +275,7 @@ fn only_the_owner_can_read_the_files() {
     let _store = Store::open(directory.path()).unwrap();
     let files = fs::read_dir(directory.path()).unwrap();
     let modes: Vec<_> = files.map(|file| file.unwrap().metadata().unwrap().permissions().mode() & 0o777).collect();
-    assert_eq!(modes, [0o600; 4]);
+    assert_eq!(modes, [0o600; 5]);
 }
 
 #[test]
