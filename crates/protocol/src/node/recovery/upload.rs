@@ -20,6 +20,8 @@ use crate::{Digest, LinkId, Time, wire};
 
 /// The shortest time between two uploads of changed settings, unless a barrier waits or a document has ended.
 const UPLOAD_INTERVAL: Duration = Duration::from_secs(1);
+/// On a disk with a queue, the first change also waits this many write pauses, up to that interval, for later ones.
+const UPLOAD_PAUSE_FACTOR: u32 = 4;
 /// A segment ends once it has this size, so that it delays no invoice on its connection for long.
 const SEGMENT_BYTES: usize = 32 << 10;
 /// The most items that one step reads, also if they yield nothing.
@@ -163,7 +165,10 @@ impl Node {
                 changes.keys_due_at = Some(now);
             }
             changes.keys.extend(std::mem::take(&mut changes.unwritten_keys));
-            changes.keys_due_at.get_or_insert(changes.last_due_at.map_or(now, |time| now.max(time + UPLOAD_INTERVAL)));
+            let due_at = now + (self.write_state.pacer.get_pause() * UPLOAD_PAUSE_FACTOR).min(UPLOAD_INTERVAL);
+            changes
+                .keys_due_at
+                .get_or_insert(changes.last_due_at.map_or(due_at, |time| due_at.max(time + UPLOAD_INTERVAL)));
         }
         if !changes.unwritten_links.is_empty() {
             changes.grown_links.extend(changes.unwritten_links.drain(..));
