@@ -43,6 +43,9 @@ def main() -> None:
     )
     parser.add_argument("--keep", action="store_true")
     options = parser.parse_args()
+    # A node that is paused when the caller's shell exits would get SIGHUP, unless it is in another session.
+    if os.getpgrp() != os.getpid():
+        os.setsid()
     os.makedirs(options.directory)
     scenario = AccountsScenario(options) if options.scenario == "accounts" else TradeScenario(options)
     network = scenario.network
