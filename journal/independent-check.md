@@ -1,7 +1,64 @@
 # The independent promise check
 
-Each release is checked by a model that wrote none of its code. The [release check of 0.3.0](#release-030) comes first, then the earlier checks of
-[format 3](#format-3), [format 2](#format-2) and [0.1.0](#release-010).
+Each release is checked by a model that wrote none of its code. The [release check of 0.5.0](#release-050) comes first, then the earlier checks of
+[0.3.0](#release-030), [format 3](#format-3), [format 2](#format-2) and [0.1.0](#release-010).
+
+## Release 0.5.0
+
+### Promises and method
+
+[checks/promises](../checks/promises/README.md) was written by a model from the brief, the docs and the OpenAPI document. It read source only to explain
+findings. One pass runs six networks of real processes, of 10 to 96 firms, behind proxies and a preloaded library for clocks and disks. In the scenario `accounts`, the
+harness keeps each firm's true books and bank account: it books the exported set-offs, executes the payment files, and exports the open items from them.
+
+The counts are those of five passes with 30 fresh seeds: two on `9f61b21f`, one on `ed5e2054`, and two on a build with the fixes of findings 1 to 3. They had 1,951 faults, of which
+433 lost a disk, 781 met an open reservation and 236 met an import or a payment run; 12,993 committed lifts; and 506 simulated working days. The machine was shared, with
+load averages of up to 196. The slowest reservation resolved 4.6 s after the reconnection, and the slowest 90% took 57 s.
+
+| Promise | Check on the record | Observations | Violations |
+|---|---|---|---|
+| P1, saved | In both logs once, with its amount | 113,168 | 0 |
+| P1, refused or queued | In no log; saved or listed as refused | 8,826 and 7,018 | 0 |
+| P1, order | Both logs and both feeds are equal, and keep each shown head and balance | 661,912 and 72,882 | 0 |
+| P2 | Each rise of an exposure is within the limit, and each cancel within the debt. Typed documents only | 236,343 | 0 |
+| P3 | One outcome and one amount on a closed loop | 14,629 | 0 |
+| P4, P5 | Resolved within 120 s; 90% of the maximum circulation within 600 s | 2,297 and 37 | 0 |
+| Restores | Only of an amount whose cut-off has not passed | 9,215 | 0 |
+| The cut-off | Both ends' notices are equal, and add up to the committed lifts | 14,139 | 1: finding 3 |
+| Statements | The balance equals the true books less the committed lifts | 10,831 | 0 |
+| Reported credits, payment runs | Transfers, credit notes and set-offs exceed no invoice, and no account after a last run of all bills | 493 and 5,594 | 0 |
+| Payment files | The announced amounts, to the approved accounts | 1,010 | 0 |
+| Exports, the directory connector | The booked rows equal the notices | 5,744 and 4,404 | 1 false alarm |
+| Recovery | Decisions, queued documents and stored logs survive a lost disk, also at both ends | 305 | 0 |
+| Hosted firms | All typed checks over the host's HTTPS port, and no firm accepts another's token | 534 | 0 |
+| No crash | No panic and no exit | 731 | 1 false alarm |
+| Reconnection | Synced, with empty outboxes and no owner's action, within 120 s | 2,275 | 4: findings 1, 2 twice and 4; 1 false alarm |
+
+Each pass also applies 23 mutations to its own records, at least one for each promise, and fails unless each adds a violation of that promise. Three passes detected all 23. The other two
+lacked the record of a stalled scenario, and said so.
+
+### Findings
+
+| | Trigger | Effect | Fix |
+|---|---|---|---|
+| 3 | As 1, and the holders' record has the log with the new key | Wrong answer: the trustline shows no block, but its notices list provisional amounts as final | `c973b81f` |
+| 1 | A directory is rolled back to before its owner approved a partner's new key | The automatic block replaces the holders' approval, and the partner stays blocked | `c973b81f` |
+| 2 | A rolled-back node queues an invoice before a holder answers, and restarts | It stays `waiting_for_owner`, although all holders have answered | `611bdc70` |
+| 4 | A node with an old ledger is killed within 50 ms of its start | The same, with an empty outbox | `6761efc5` |
+
+Two lesser ones remain. A payment run just after `recover` can answer that the firm has no bank details. With `books`, an announcement that still counts after the export has
+its transfer can put a part of a provisional amount on account, although enough invoices are open; no money is lost.
+
+### What was wrong in the harness
+
+- The connector dates a move into `booked` by the file system's clock, which the library does not shift. It then imported exports that lacked the booked set-offs, and 45 balances differed.
+- The books omitted set-offs on account, so their exports were false.
+- A step of the clocks ends every connection, so an export just after it reaches no holder and is lost with the disk, as documented. The harness now repeats it. The repeat has the same rows in another order,
+  which was the false alarm of the exports.
+- Two nodes that were paused when the calling shell exited stopped with status 0, most probably by SIGHUP. Those are the other two false alarms. Each scenario now has its own session.
+
+Not covered: dishonest nodes, outages of a week, two running copies, relays, invitations, the Tryton and Xero connectors, and the 10 s bound of unlocking. A separate run sent 60,000 invoices and two catch-ups
+from empty disks through cut, delayed, fragmented, truncated and corrupted TLS connections, and both logs were equal.
 
 ## Release 0.3.0
 
