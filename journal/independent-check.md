@@ -46,7 +46,8 @@ lacked the record of a stalled scenario, and said so.
 | 2 | A rolled-back node queues an invoice before a holder answers, and restarts | It stays `waiting_for_owner`, although all holders have answered | `611bdc70` |
 | 4 | A node with an old ledger is killed within 50 ms of its start | The same, with an empty outbox | `6761efc5` |
 
-Two lesser ones remain. A payment run just after `recover` can answer that the firm has no bank details. With `books`, an announcement that still counts after the export has
+Each finding's own script passes on a build with its fix; no whole pass ran with that of 4. Two lesser findings: a payment run just after `recover` answered that the firm has no bank details.
+`635ed13f` addresses that, and was not checked. With `books`, an announcement that still counts after the export has
 its transfer can put a part of a provisional amount on account, although enough invoices are open; no money is lost.
 
 ### What was wrong in the harness
