@@ -17,7 +17,7 @@ The ledger differs from the books in four ways.
 | It cannot be rebuilt | `VACUUM` in place, into the WAL. The next connection's checkpoint writes the checksums, so a crash at any point leaves a whole ledger | A converted copy and a rename, which would give an open reader the new file's WAL |
 | The disk may lack room for that | The node runs with format 8, and tries again at each start | Refusing to start |
 | Other processes read it | They check the main file. Only the writer's process has the checksums of the WAL | Checksums inside the WAL's pages, for which any other SQLite would drop the WAL |
-| An operator queries it with `sqlite3`, which moves the WAL into the file and deletes it | The VFS shows SQLite zeros for each checksum. If the WAL is missing, the pages with zeros get theirs | Reporting damage after a mere query. Always accepting zeros, which would hide a zeroed sector |
+| An operator queries it with `sqlite3`, which moves the WAL into the file and deletes it | The VFS shows SQLite zeros for each checksum. If the WAL is missing or empty, the pages with zeros get theirs | Reporting damage after a mere query. Always accepting zeros, which would hide a zeroed sector |
 
 The checksums of rows and blocks stay. They cover a ledger that is not converted yet, and the WAL for other processes, and format 8 needs their code anyway.
 
@@ -25,6 +25,7 @@ The checksums of rows and blocks stay. They cover a ledger that is not converted
 - A checkpoint skips page 1 while a reader holds an older state. So the header on the disk cannot tell a checkpoint whether to write checksums. Each connection decides when it opens.
 - A connection that closes runs a checkpoint. One that only probes a ledger without checksums would overwrite the last bytes of its pages, so none does that.
 - One inverted bit in the header could switch the checks off. So both the format version and the reserved size must deny them.
+- The first version took only a missing WAL for another SQLite's checkpoint. A second, read-only query leaves an empty one, and the node refused an intact ledger.
 
 ## Cost
 `commit_benchmark`, an optimized debug build on four cores of a loaded machine, run alternately. The differences are within the noise, except for the creation.
@@ -41,4 +42,4 @@ With files limited to 30 MB, the ledger opened with format 8, and the next start
 
 ## Limits
 A page that keeps an earlier valid content is not found. A backup by another process can copy a frame of the WAL that is damaged and not yet checked.
-While the WAL is missing, a page whose last four bytes are zeroed is accepted. A checkpoint by another program beside a running node counts as damage.
+While the WAL is missing or empty, a page whose last four bytes are zeroed is accepted. A checkpoint by another program beside a running node counts as damage.

@@ -8,14 +8,13 @@
 
 use std::ffi::{CStr, OsStr, c_int, c_void};
 use std::fs::File;
-use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::Path;
 use std::sync::{Once, OnceLock};
 use std::{ptr, slice};
 
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 use rusqlite::{Connection, OpenFlags};
-use sinbrook_platform::disk::write_all_at;
 
 use crate::wal_checksums;
 
@@ -94,28 +93,38 @@ pub enum TrustedPages {
     Checkpointed,
 }
 
-/// Writes the checksums of the `trusted` pages of the shared database at `path`, if it reserves space for them. This process
-/// must have no connection to it, because closing a file releases its POSIX locks.
-pub fn fill_checksums(path: &Path, trusted: TrustedPages) -> io::Result<()> {
-    let (file, mut page) = (File::open(path)?, [0; SMALL_PAGE_BYTES]);
-    let (byte_count, mut source, mut target) = (file.metadata()?.len(), BufReader::new(file), None);
-    for offset in (0..byte_count / SMALL_PAGE_BYTES as u64).map(|index| index * SMALL_PAGE_BYTES as u64) {
-        source.read_exact(&mut page)?;
-        let has_pages = trusted == TrustedPages::All || page[WRITE_VERSION_OFFSET] == 2;
-        if offset == 0 && !(has_pages && page[RESERVED_SIZE_OFFSET] == CHECKSUM_BYTES as u8) {
-            break;
+/// Writes the checksums of the `trusted` pages of the shared database at `path`, if it reserves space for them.
+///
+/// It uses SQLite's descriptor, because closing another one would release the POSIX locks of this process's connections.
+pub fn fill_checksums(path: &Path, trusted: TrustedPages) -> rusqlite::Result<()> {
+    let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+    let check_code = |code| match code {
+        Some(ffi::SQLITE_OK) => Ok(()),
+        code => Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code.unwrap_or(ffi::SQLITE_MISUSE)), None)),
+    };
+    let (mut file, mut byte_count) = (ptr::null_mut::<sqlite3_file>(), 0);
+    let (mut page, mut is_changed) = ([0; SMALL_PAGE_BYTES], false);
+    // SAFETY: The operation returns the main file, which is open until `connection` is dropped. Each buffer has the given length.
+    unsafe {
+        let (operation, argument) = (ffi::SQLITE_FCNTL_FILE_POINTER, (&raw mut file).cast());
+        check_code(Some(ffi::sqlite3_file_control(connection.handle(), c"main".as_ptr(), operation, argument)))?;
+        let sqlite3_io_methods { xFileSize, xRead, xWrite, xSync, .. } = *(*file).pMethods;
+        check_code(xFileSize.map(|read_size| read_size(file, &raw mut byte_count)))?;
+        for offset in (0..byte_count / SMALL_PAGE_BYTES as i64).map(|index| index * SMALL_PAGE_BYTES as i64) {
+            check_code(xRead.map(|read| read(file, page.as_mut_ptr().cast(), SMALL_PAGE_BYTES as c_int, offset)))?;
+            let has_pages = trusted == TrustedPages::All || page[WRITE_VERSION_OFFSET] == 2;
+            if offset == 0 && !(has_pages && page[RESERVED_SIZE_OFFSET] == CHECKSUM_BYTES as u8) {
+                break;
+            }
+            let (content, checksum) = page.split_at(SMALL_PAGE_BYTES - CHECKSUM_BYTES);
+            if trusted == TrustedPages::All || (checksum == [0; CHECKSUM_BYTES] && page != [0; SMALL_PAGE_BYTES]) {
+                let (checksum, end) = (compute_checksum(offset, content), offset + content.len() as i64);
+                check_code(xWrite.map(|write| write(file, checksum.as_ptr().cast(), CHECKSUM_BYTES as c_int, end)))?;
+                is_changed = true;
+            }
         }
-        let (content, checksum) = page.split_at(SMALL_PAGE_BYTES - CHECKSUM_BYTES);
-        if trusted == TrustedPages::All || (checksum == [0; CHECKSUM_BYTES] && page != [0; SMALL_PAGE_BYTES]) {
-            let file = target.take().map_or_else(|| File::options().write(true).open(path), Ok)?;
-            write_all_at(
-                target.insert(file),
-                &compute_checksum(offset as i64, content),
-                offset + content.len() as u64,
-            )?;
-        }
+        if is_changed { check_code(xSync.map(|sync| sync(file, ffi::SQLITE_SYNC_FULL))) } else { Ok(()) }
     }
-    target.map_or(Ok(()), |file| file.sync_data())
 }
 
 /// Returns whether the file at `path` has a header that reserves no space for checksums.

@@ -100,7 +100,7 @@ pub fn restore_backup(
         notes.push(format!("The directory's transfers are corrupt, and were moved to {}.", path.display()));
     }
     restore_transfers(ledger.path(), data_directory)?;
-    fill_checksums(ledger.path(), TrustedPages::All).map_err(attach_path(ledger.path()))?;
+    fill_checksums(ledger.path(), TrustedPages::All).map_err(StoreError::from)?;
     create_books(data_directory).map_err(attach_path(data_directory))?;
     persist_file(ledger, data_directory, &ledger_path)?;
     let new_key = is_export.then(|| load_identity(data_directory)).transpose()?;

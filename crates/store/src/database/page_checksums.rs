@@ -1,7 +1,6 @@
 //! Opens a ledger with or without the [checksums of its pages](sinbrook_sqlite::checksums), and adds them.
 
 use std::path::Path;
-use std::sync::{Mutex, PoisonError};
 
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags};
@@ -15,14 +14,11 @@ use super::schema::{FORMAT_VERSION, LEDGER_FILE_NAME, PAGE_BYTES};
 
 /// Opens the ledger in `data_directory`.
 ///
-/// Another SQLite that closes a ledger moves the WAL into the main file, without checksums, and deletes it. This program
-/// never deletes it, so it fills in those checksums exactly then.
+/// Another SQLite that closes a ledger moves the WAL into the main file, without checksums, and deletes or empties it. This
+/// program leaves it so only with all checksums written, so it fills in the missing ones exactly then.
 pub(super) fn open_ledger(data_directory: &Path, flags: OpenFlags) -> Result<Connection, StoreError> {
-    /// The first connection creates the WAL, and until then no other thread may have one.
-    static FILL_LOCK: Mutex<()> = Mutex::new(());
-    let (path, wal_path) = (data_directory.join(LEDGER_FILE_NAME), get_wal_path(data_directory));
-    let fill_lock = (!wal_path.exists()).then(|| FILL_LOCK.lock().unwrap_or_else(PoisonError::into_inner));
-    if fill_lock.is_some() && !wal_path.exists() {
+    let path = data_directory.join(LEDGER_FILE_NAME);
+    if !get_wal_path(data_directory).metadata().is_ok_and(|metadata| metadata.len() > 0) {
         fill_checksums(&path, TrustedPages::Checkpointed)?;
     }
     Ok(open_database(&path, flags)?)

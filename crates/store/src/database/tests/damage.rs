@@ -96,10 +96,10 @@ fn changed_byte_in_the_wal_of_a_running_node_is_detected() {
     assert!(matches!(read_settings(directory.path()), Err(StoreError::DamagedPage(_))));
 }
 
-/// That SQLite moves the WAL of a crashed node into the main file, and deletes it.
+/// That SQLite moves the WAL of a crashed node into the main file, and deletes it. A later query leaves an empty one.
 #[test]
 fn query_by_another_sqlite_is_no_damage_and_hides_none() {
-    for is_damaged in [false, true] {
+    for (is_damaged, has_empty_wal) in [(false, false), (false, true), (true, false), (true, true)] {
         let [directory, copy] = [(); 2].map(|()| tempdir().unwrap());
         drop(Store::open(directory.path()).unwrap());
         let mut store = Store::open(directory.path()).unwrap();
@@ -114,6 +114,7 @@ fn query_by_another_sqlite_is_no_damage_and_hides_none() {
         // The second page is the empty table of trustlines.
         bytes[1_500] ^= u8::from(is_damaged);
         fs::write(&path, bytes).unwrap();
+        has_empty_wal.then(|| fs::write(get_wal_path(copy.path()), []).unwrap());
         assert_eq!(check_pages(copy.path()).is_err(), is_damaged);
         assert_eq!(read_settings(copy.path()).unwrap(), read_settings(directory.path()).unwrap());
     }
