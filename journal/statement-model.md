@@ -67,7 +67,11 @@ The oracle or the owner was wrong in these cases:
 
 ## Results
 
-**On the final rules (ca6a4d82), 100,000 fresh seeds pass in memory and 1,000 on processes.** A history takes about 50 ms of CPU. With the strict oracle
+**On ledger version 10, 99,999 of 100,000 fresh seeds pass in memory, and all 1,000 on processes.** The failure is bug [8101](bugs/8101.md), which version 9 has too. The seeds start at
+2,200,000,000 and 2,300,000,000, and the build had the rules of 6bf7744e. In memory, 32.6% of the debt is clearable and 25.5% of the volume is set off, as in the
+table below. The processes had 1,582 kills, 454 restores and 302 empty disks.
+
+**On the rules of ca6a4d82, 100,000 fresh seeds pass in memory and 1,000 on processes.** A history takes about 50 ms of CPU. With the strict oracle
 and the final ledger, 55,000 seeds in memory found bug 6106 and one error of the oracle, and 1,000 on processes another. After that fix, 15,000 more found a needless
 question (see bug 5101). The final seeds start at 1,000,000,000 and 1,050,000,000 (25,000 each), at 1,400,000,000, and on processes at 1,300,000,000. The table has earlier runs, with the lenient oracle.
 
@@ -91,3 +95,14 @@ Lifts are drawn on about 27% of the days.
 - Limits bind only in histories without faults, and disks are replaced only while no document is queued. Otherwise the owner would not know what is booked.
 - The debtor's list bounds the account by itself, not together with the creditor's: two statements can still hide each other's credits.
 - Parsing takes 70% of a history in memory, about 1 ms per file, of which a third built the automaton of the CSV reader for each separator.
+
+## The reproductions of earlier bugs
+
+The 143 scripts that reproduce the bugs of earlier releases ran on real nodes of the same build. They use the commands of 0.4.0, and a model ported them.
+
+| Result | Scripts | Notes |
+|---|---|---|
+| Pass with their own assertions and steps | 103 | With the default source `typed`, a bank statement books nothing, so those about bank rows prove little |
+| Pass after a port | 33 | They include all that restore a backup. A port chooses a source, finalizes, or checks the clearable amount instead of a hold. Four files are posted at their totals, and only their clearable amounts are checked |
+| Obsolete | 6 | Three change terms by an invitation. The others need `transfers.sqlite`, the hold of a short payment's remainder, or a dispute that waits for a lift |
+| Fail | 1 | A return that names no firm and no invoice is reported and not listed, so the debt stays too low until the owner issues an invoice. The manual states that limit |
