@@ -36,6 +36,9 @@ The two quorums share a holder only while the list of holders is unchanged, so a
 | Refuse the waiting documents at the replacement | A timeout would end documents that the owner was told are queued |
 | **Store each replaced list as a setting** (chosen) | It is part of the record. Half of each list must answer, and the owner's confirmation deletes it |
 
+The first version stored a list only while a document waited. But an old disk can precede the document, which one former holder then returns. So every list
+without a quorum is stored, and applies to the documents from before its replacement.
+
 The test with a second loss found another bug: the endings of a record were applied only if it was the newest so far. The newest can stem from an old disk.
 
 ## Passing the waiting documents
@@ -43,11 +46,14 @@ Two absent holders stopped all later documents of a trustline ([7751](bugs/7751.
 
 | Later document | Rule | Why |
 |---|---|---|
-| An invoice | Passes. A rejection only blocks it | Its order decides only which document a limit refuses |
+| An invoice | Passes. After a rejection it waits | Its order decides only which document a limit refuses |
 | An imported invoice behind a statement | Waits | The statement lacks it, and would end it |
 | Any document behind a lower limit, other tighter terms or a closure | Waits, at both ends | The owner has forbidden it before it was issued |
+| The peer's documents behind any change of terms | Wait | Otherwise an invoice that needs a higher limit is refused, as in the first version |
 | Every other document | Waits, and invoices pass it | Its amount or its effect may depend on the earlier ones. A waiting hold or payment stops set-offs as before |
 
+All that wait resume together. In the first version an invoice waited in the list of blocked documents instead, and its bank payment passed it.
+A bank payment is never rejected for an unknown invoice, so no document is now sent while one that it names is blocked or paused.
 The waiting documents leave on no timeout. Once their peer is connected, `sinbrook attention` lists them as `unconfirmed_documents`.
 
 ## Wrong guess

@@ -181,7 +181,7 @@ impl Replica {
         let rejection = match rejection {
             Rejection::Blocked => return self.block_document(position, effects),
             Rejection::NotOpen if !has_peer_opened => return self.block_document(position, effects),
-            Rejection::Invalid(_) if self.names_passed_document(position, document) => {
+            Rejection::Invalid(_) if self.names_earlier_document(position, document, |named| named.was_blocked) => {
                 return self.block_document(position, effects);
             }
             Rejection::Invalid(_) | Rejection::OverLimit { .. } if self.waits_for_opening(position) => {
@@ -190,7 +190,7 @@ impl Replica {
             Rejection::Invalid(_) | Rejection::OverLimit { .. } | Rejection::NotOpen
                 if self.outbox.follows_unconfirmed(position) =>
             {
-                return self.block_document(position, effects);
+                return self.outbox.defer_document(position);
             }
             Rejection::Duplicate | Rejection::Conflict => get_conflict(document),
             rejection => rejection,
@@ -216,8 +216,13 @@ impl Replica {
             && self.outbox.list_range(0..position).any(|(_, pending)| pending.is_blocked)
     }
 
-    /// Returns whether `document` at `position` names an earlier one that it may have passed, and so must wait for.
-    fn names_passed_document(&self, position: u64, document: &Document) -> bool {
+    /// Returns whether `document` at `position` names an earlier pending one for which `is_passed` holds, and so must wait.
+    pub(super) fn names_earlier_document(
+        &self,
+        position: u64,
+        document: &Document,
+        is_passed: fn(&PendingDocument) -> bool,
+    ) -> bool {
         let named = match &document.body {
             DocumentBody::Release(ReleaseTarget::Hold) => Some((DocumentKind::Hold, &document.number)),
             DocumentBody::Acknowledgement { payment, .. } => Some((DocumentKind::Payment, payment)),
@@ -226,7 +231,7 @@ impl Replica {
         };
         let invoices = document.get_named_invoices().iter().map(|number| (DocumentKind::Invoice, number));
         let mut matches = invoices.chain(named).flat_map(|(kind, number)| self.outbox.list_matches(kind, number));
-        matches.any(|(other_position, pending)| other_position < position && pending.was_blocked)
+        matches.any(|(other_position, pending)| other_position < position && is_passed(pending))
     }
 
     pub(super) fn handle_confirmed_document(

@@ -66,8 +66,13 @@ impl Replica {
         // An invoice waits for an opening anyway.
         let has_opened = self.record.state.parties[self.side].has_opened();
         let mut changes = self.outbox.list_restrictions(Restriction::TermsChange, start).filter(|_| has_opened);
-        let is_ready = |pending: &PendingDocument| pending.is_stored && !pending.is_paused && !pending.is_blocked;
-        changes.find(|(_, pending)| is_ready(pending)).map(|(position, _)| position)
+        // One that waits for the holders counts, or the peer's documents that need it would be refused.
+        let is_ready = |position, pending: &PendingDocument| {
+            pending.is_stored
+                && !pending.is_paused
+                && (!pending.is_blocked || self.outbox.follows_unconfirmed(position))
+        };
+        changes.find(|(position, pending)| is_ready(*position, pending)).map(|(position, _)| position)
     }
 
     /// Returns whether the document at `position`, which is the next to be sent, must follow a change of the peer's terms.

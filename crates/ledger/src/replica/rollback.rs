@@ -69,11 +69,18 @@ impl Replica {
         self.outbox.get_unconfirmed().len()
     }
 
-    /// Returns whether `document` at `position` waits for the holders. A new invoice does not, and a rejection that the
-    /// documents before it might have prevented only blocks it.
+    /// Returns whether one of them was submitted before `time`.
+    pub fn has_unconfirmed_document(&self, time: Time) -> bool {
+        self.outbox.follows_unconfirmed(time.0.try_into().unwrap_or(0))
+    }
+
+    /// Returns whether `document` at `position` waits for the holders. A new invoice does not, unless it cannot be saved
+    /// now. All that wait then resume together, in order.
     pub(super) fn must_await_holders(&self, position: u64, document: &Document) -> bool {
         self.outbox.follows_unconfirmed(position)
-            && (document.get_kind() != DocumentKind::Invoice || self.outbox.get_unconfirmed().contains(&position))
+            && (document.get_kind() != DocumentKind::Invoice
+                || self.outbox.get_unconfirmed().contains(&position)
+                || self.follows_blocked_document(position, document))
     }
 
     /// Returns whether `document` changes terms that may forbid later documents of either end, so that none may pass it.

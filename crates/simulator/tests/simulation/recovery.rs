@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use sinbrook_protocol::ledger::{Document, DocumentBody, KeyPolicy, Operation, Rejection, Setting, WaitReason};
+use sinbrook_protocol::ledger::{Document, DocumentBody, KeyPolicy, Operation, Rejection, Setting, Source, WaitReason};
 use sinbrook_protocol::recovery::{LOG_UPLOAD_DELAY, RecoveryMessage};
 use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_protocol::{Amount, Node};
@@ -582,4 +582,114 @@ fn record_replaces_no_document_that_an_old_disk_has_queued_since() {
         let has_invoice = |number: &str| invoices.iter().any(|saved| saved == number);
         assert_eq!(["first", "lost run", "new run"].map(has_invoice), [true, !is_withdrawn, true]);
     }
+}
+
+/// The disk is older than the invoice, so no document waits when the holders are replaced. Holder 1 has missed the
+/// withdrawal, and returns before the two that have it.
+#[test]
+fn former_holder_does_not_undo_a_withdrawal_that_the_other_former_holders_have() {
+    let mut simulation = build_network(0);
+    let backup = simulation.take_backup(OWNER);
+    stop_firms(&mut simulation, &[CUSTOMER], 6 * DAY);
+    simulation.run_for(10 * SECOND);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("withdrawn", CENT)), QUEUED);
+    simulation.run_for(3 * SECOND);
+    stop_firms(&mut simulation, &HOLDERS[..1], 5 * DAY);
+    withdraw_document(&mut simulation, CUSTOMER, "withdrawn");
+    simulation.run_for(3 * SECOND);
+    simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::OldDisk(backup)), MINUTE);
+    stop_firms(&mut simulation, &HOLDERS[1..], 7 * DAY);
+    for day_index in 0..8 {
+        simulation.run_for(DAY);
+        simulation.post_document(OWNER, THIEF, build_invoice(day_index, CENT));
+        simulation.run_for(HOUR);
+    }
+    assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER), [""; 0]);
+}
+
+#[test]
+fn bank_payment_does_not_pass_its_invoice_behind_a_waiting_attestation() {
+    let mut simulation = build_network(0);
+    let today = simulation.get_view(OWNER, CUSTOMER).record.state.booked_at.get_date();
+    let build_document = |number: &str, body| Document { number: number.into(), body };
+    let build_import = |number| {
+        let body = DocumentBody::ImportedInvoice {
+            amount: DEBT,
+            issue_date: today,
+            due_date: None,
+            is_listed: false,
+            open: None,
+            exclusion: None,
+        };
+        build_document(number, body)
+    };
+    let source = DocumentBody::Source { source: Source::Bank, posted_through: Some(today.add_days(-3)) };
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_document("source", source)), SAVED);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_import("A")), SAVED);
+    stop_firms(&mut simulation, &[CUSTOMER], MINUTE);
+    simulation.run_for(10 * SECOND);
+    let posted = DocumentBody::PostedThrough { day: today.add_days(-2), first_day: Some(today.add_days(-2)) };
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_document("posted", posted)), QUEUED);
+    stop_firms(&mut simulation, &[OWNER], SECOND);
+    stop_firms(&mut simulation, &HOLDERS[..2], HOUR);
+    simulation.run_for(2 * MINUTE);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_import("B")), QUEUED);
+    let payment =
+        DocumentBody::BankPayment { amount: DEBT, invoices: vec!["B".into()], announcement: None, value_date: today };
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_document("P", payment)), QUEUED);
+    simulation.run_for(2 * HOUR);
+    let disk = simulation.get_disk(OWNER);
+    let entries = disk.read_entries(simulation.get_link(OWNER, CUSTOMER).unwrap(), 1);
+    let numbers = Vec::from_iter(entries.filter_map(|stored| match stored.entry.operation {
+        Operation::Document(document) => Some(document.number),
+        _ => None,
+    }));
+    assert_eq!(numbers[numbers.len() - 3..], ["posted", "B", "P"]);
+}
+
+#[test]
+fn invoice_of_the_peer_does_not_pass_the_waiting_limit_that_it_needs() {
+    for absent_count in [0, 2] {
+        let mut simulation = build_network(0);
+        let build_limit = |limit: Amount| Document {
+            number: limit.to_string(),
+            body: DocumentBody::Amend(vec![Setting::AcceptedLimit(limit)]),
+        };
+        assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_limit(CENT)), SAVED);
+        simulation.start_fault(FaultKind::CutLink(OWNER, CUSTOMER), 3 * MINUTE);
+        simulation.start_fault(FaultKind::ResetConnection(OWNER, CUSTOMER), SECOND);
+        simulation.run_for(2 * MINUTE);
+        assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_limit(LIMIT)), QUEUED);
+        assert_eq!(simulation.post_document(CUSTOMER, OWNER, build_invoice("large", DEBT)), QUEUED);
+        stop_firms(&mut simulation, &[OWNER], SECOND);
+        stop_firms(&mut simulation, &HOLDERS[..absent_count], HOUR);
+        simulation.run_for(5 * MINUTE);
+        assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("new", CENT)), SAVED);
+        simulation.run_for(DAY);
+        assert!(list_invoices(&simulation, OWNER, CUSTOMER).contains(&"large".into()), "{absent_count}");
+    }
+}
+
+#[test]
+fn bank_payment_does_not_pass_the_paused_invoice_that_it_names() {
+    let mut simulation = build_network(0);
+    let today = simulation.get_view(OWNER, CUSTOMER).record.state.booked_at.get_date();
+    let post_body = |simulation: &mut Simulation, number: &str, body| {
+        simulation.post_document(OWNER, CUSTOMER, Document { number: number.into(), body })
+    };
+    let body = DocumentBody::Source { source: Source::Bank, posted_through: Some(today.add_days(-3)) };
+    assert_eq!(post_body(&mut simulation, "source", body), SAVED);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("unpaid", DEBT)), SAVED);
+    stop_firms(&mut simulation, &[CUSTOMER], MINUTE);
+    simulation.run_for(10 * SECOND);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("paid", DEBT)), QUEUED);
+    let backup = simulation.take_backup(OWNER);
+    assert_eq!(simulation.post_document(OWNER, THIEF, build_invoice("proof", CENT)), SAVED);
+    HOLDERS.iter().for_each(|&firm| simulation.start_fault(FaultKind::Crash(firm, CrashKind::EmptyDisk), SECOND));
+    simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::OldDisk(backup)), SECOND);
+    simulation.run_for(HOUR);
+    assert!(get_owner(&simulation).is_restored() && list_invoices(&simulation, CUSTOMER, OWNER) == ["unpaid"]);
+    let invoices = vec!["paid".into()];
+    let body = DocumentBody::BankPayment { amount: DEBT, invoices, announcement: None, value_date: today };
+    assert_eq!(post_body(&mut simulation, "row", body), QUEUED, "the row pays the other invoice");
 }

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use super::Recovery;
 use crate::ledger::{Rejection, WithdrawError};
 use crate::node::Node;
 use crate::recovery::{ENDED_SECTION, REFUSED, WITHDRAWN};
@@ -68,8 +69,10 @@ impl Node {
 
     /// Takes the owner's word that the documents of earlier runs still apply, so that they no longer wait for the holders.
     pub fn confirm_outbox(&mut self, now: Time) {
+        if self.has_former_documents() {
+            self.store_former_holders(now, Vec::new());
+        }
         self.set_outbox_waiting(false);
-        self.store_former_holders(now, Vec::new());
     }
 
     /// Returns how many documents of earlier runs on `link` wait for the holders, or for [`Node::confirm_outbox`].
@@ -77,14 +80,17 @@ impl Node {
         self.links[link.get_index()].replica.count_unconfirmed_documents()
     }
 
-    fn has_unconfirmed_documents(&self) -> bool {
-        self.recovery.is_outbox_waiting && self.iter_links().any(|link| self.count_unconfirmed_documents(link) > 0)
+    /// Returns whether a former holder may know of the ending of an unconfirmed document.
+    fn has_former_documents(&self) -> bool {
+        let Recovery { is_outbox_waiting, former_holders_until, .. } = &*self.recovery;
+        *is_outbox_waiting && self.links.iter().any(|link| link.replica.has_unconfirmed_document(*former_holders_until))
     }
 
     /// Reads the former holders from the disk or from a merged record, and makes the documents of earlier runs wait for them.
     pub(super) fn load_former_holders(&mut self) {
-        self.recovery.former_holders =
-            self.find_value(&format_setting_key(FORMER_HOLDERS.0, FORMER_HOLDERS.1)).unwrap_or_default();
+        let key = format_setting_key(FORMER_HOLDERS.0, FORMER_HOLDERS.1);
+        self.recovery.former_holders = self.find_value(&key).unwrap_or_default();
+        self.recovery.former_holders_until = self.find_record(&key).map(|record| record.stamp).unwrap_or_default();
         if self.recovery.is_outbox_waiting || !self.recovery.former_holders.is_empty() {
             self.recovery.is_outbox_waiting = false;
             self.set_outbox_waiting(true);
@@ -96,6 +102,8 @@ impl Node {
             let value = (!lists.is_empty()).then(|| wire::encode(&lists));
             self.write_setting(now, FORMER_HOLDERS.0, FORMER_HOLDERS.1, value);
             self.recovery.former_holders = lists;
+            self.recovery.former_holders_until =
+                now.shift(self.wall_clock_offset).max(self.recovery.former_holders_until);
         }
     }
 
@@ -108,10 +116,10 @@ impl Node {
         2 * links.filter(|link| self.recovery.answers.contains_key(link)).count() >= holder_keys.len()
     }
 
-    /// Keeps the unconfirmed documents waiting for the current holders, whose list is about to change.
+    /// Stores the list of holders that is about to change, unless half have answered. One of them may still return a document.
     pub(super) fn retain_former_holders(&mut self, now: Time) {
         let (holder_keys, mut lists) = (self.get_holder_keys(), self.recovery.former_holders.clone());
-        if !self.has_quorum(&holder_keys) && !lists.contains(&holder_keys) && self.has_unconfirmed_documents() {
+        if !self.has_quorum(&holder_keys) && !lists.contains(&holder_keys) {
             lists.push(holder_keys);
             self.store_former_holders(now, lists);
         }
@@ -119,9 +127,12 @@ impl Node {
 
     /// Resumes the documents of earlier runs once half of each list of holders has answered.
     pub(super) fn review_outbox(&mut self, now: Time) {
-        let has_former_quorums = self.recovery.former_holders.iter().all(|keys| self.has_quorum(keys));
-        if self.has_quorum(&self.get_holder_keys()) && (has_former_quorums || !self.has_unconfirmed_documents()) {
-            self.confirm_outbox(now);
+        if self.recovery.former_holders.iter().all(|keys| self.has_quorum(keys)) {
+            self.store_former_holders(now, Vec::new());
+        }
+        let awaits_former_holders = !self.recovery.former_holders.is_empty() && self.has_former_documents();
+        if self.has_quorum(&self.get_holder_keys()) && !awaits_former_holders {
+            self.set_outbox_waiting(false);
         }
     }
 

@@ -123,6 +123,8 @@ pub(super) struct Recovery {
     is_outbox_waiting: bool,
     /// They also wait for half of each of these lists, which were replaced meanwhile.
     former_holders: Vec<Vec<PublicKey>>,
+    /// When the last of those lists was replaced. They know of no later document.
+    former_holders_until: Time,
     /// The refusals that too few holders have, by the key of their setting.
     unlisted_refusals: BTreeMap<String, UnlistedRefusal>,
     /// The partners that have refused the record on their last connection.
