@@ -297,7 +297,7 @@ A model that wrote none of them read the changes since 15a433ea: three proofs, t
 
 | [Proof](split-attribution.md#three-more-proofs) | Verdict |
 |---|---|
-| 5203 | Does not hold. [Without the release](unlocked-reservations.md), a debtor's announcement waits for the lift, and the brief allows that. The proof also counts the claim for P3 and not for P2. Open again |
+| 5203 | Does not hold. [Without the release](unlocked-reservations.md), a debtor's announcement waits for the lift, and the specification allows that. The proof also counts the claim for P3 and not for P2. Open again |
 | 805 | Holds if no holder has received the decision. It does not hold for a late holder: the wait of 1 s is a choice, and holding back earlier documents would cost only time. That half is open again |
 | 611 | Holds for a firm that knows only its first public key. An owner who knows that it never replaced its key could refuse the forgery, but that is an option |
 

@@ -66,7 +66,7 @@ With the final threshold and 6,000 firms (seed 9301) it has 97.0, 977 and 18.0, 
 
 - A dearer restore on ordinary days saves 0.7 to 1.2 hops and loses as many points. A higher threshold does the same.
 - Walks that wait 10 s for the plan, or a falling threshold on ordinary days: within 0.4 hops.
-- A higher gain for debts near their limits (model): no fewer refusals at the brief's rates, and about half as much as the dearer restore at high ones.
+- A higher gain for debts near their limits (model): no fewer refusals at the specification's rates, and about half as much as the dearer restore at high ones.
 - A period of 20 s for frequent invoices: 2% fewer refusals for twice the messages.
 - A `Release` in place of `BrokenRoute` needs an acknowledgement, so it closed the connections to paused firms and changed how lifts age.
 

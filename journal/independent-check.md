@@ -7,7 +7,7 @@ Each release is checked by a model that wrote none of its code. The [release che
 
 ### Promises and method
 
-[checks/promises](../checks/promises/README.md) was written by a model from the brief, the docs and the OpenAPI document. It read source only to explain
+[checks/promises](../checks/promises/README.md) was written by a model from the specification, the docs and the OpenAPI document. It read source only to explain
 findings. One pass runs six networks of real processes, of 10 to 96 firms, behind proxies and a preloaded library for clocks and disks. In the scenario `accounts`, the
 harness keeps each firm's true books and bank account: it books the exported set-offs, executes the payment files, and exports the open items from them.
 

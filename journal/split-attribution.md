@@ -24,7 +24,7 @@ has a mirror case that is right today: the other end of the link has the same ev
 last of them splits a reachable node between two absent neighbours, of which one has committed and kept its other peers.
 They move the loss between firms, so none was kept.
 
-Only the variant without a reachable deadline removes splits. It keeps the brief's bound, which counts from the healing. But a
+Only the variant without a reachable deadline removes splits. It keeps the specification's bound, which counts from the healing. But a
 dishonest node then freezes a connected loop for 20 weeks, and a longer constant only moves the bug.
 
 ## Ageing only while the loop is connected
@@ -66,16 +66,16 @@ Each end sees only that the other is gone, and which of its own peers are left. 
 peers are cut off from the rest of the network, and if the second end and its peers are. So whichever end a rule chooses, it is the
 reachable one in some run. That covers the three cases with a cut: more peers, a later commit or absent peers change only which run fails.
 
-If the brief counts both ends of a cut link as unreachable, it allows these splits. If it counts one as reachable, no protocol keeps
+If the specification counts both ends of a cut link as unreachable, it allows these splits. If it counts one as reachable, no protocol keeps
 both promises against a dishonest initiator. The product keeps P4, because one message is far cheaper than two failures of a week.
 The same two runs show that a silent initiator can freeze a loop for as long as failures may last without a split ([806](bugs/806.md)).
 
 ## Second reading of the proofs
 
 A model that had written none of this checked each argument against the protocol with [unlocks](unlocked-reservations.md). A case became a
-documented outcome only if its argument holds and the brief allows it. `protocol_limits` has their tests.
+documented outcome only if its argument holds and the specification allows it. `protocol_limits` has their tests.
 
-| Case | Argument | The brief | Result |
+| Case | Argument | The specification | Result |
 |---|---|---|---|
 | 801, a cut link | Holds. An unlock does not help: it resolves nothing, so the arc must still abort. It needs P4 against a dishonest initiator | Allows it, if a node that its neighbour on the loop cannot reach counts as unreachable. Without an operator, no other test exists: a partition has two equal sides | Documented |
 | 801, a night at the deadline | None. Deadlines that are a night apart would avoid it, at the cost of longer freezes | Allows it | Bug |
@@ -92,7 +92,7 @@ documented outcome only if its argument holds and the brief allows it. `protocol
 
 Their [second reading](code-review.md#sixth-review) accepts 611 and the first half of 805. The rest are open bugs.
 
-| Case | The brief | Test of the outcome |
+| Case | The specification | Test of the outcome |
 |---|---|---|
 | 5203, a late commit on paid debt | Promises that no balance exceeds its limit, and that a lift changes no net position. Both hold if the signed claim counts for the position | `late_commit_on_paid_debt_leaves_` |
 | 805, what no holder has received | Promises only saved invoices, and allows no operator that is always there | `rollback_undoes_a_withdrawal_that_no_holder_` |
@@ -180,12 +180,12 @@ Not built: a question that travels along the arc before an overdue commit. It co
 W must abort at some time T, by the two runs above. Let N be off from just before T until after it. If U is back during that night and the protocol still counts it as in time, U
 must not be split, and W, which was always there, must not be either. So N is. To exclude this run, U's time must end a whole night before T, for each pair
 of neighbours. A deadline period would then grow by a night for each hop, to 5 weeks for the usual 25 hops and to 6 years for the longest loop, and any one firm could freeze a loop for that long. A
-weekend would still do the same. The brief allows this split: N is unreachable at its own deadline.
+weekend would still do the same. The specification allows this split: N is unreachable at its own deadline.
 Test: `firm_that_is_off_at_its_deadline_bears_the_split_of_a_neighbour_`.
 
 **Two wrong clocks and a liar.** In the two runs of the last section, N and V see the same, so one of them is split in one run. The product used to split N in the
-first, where all are honest and N was back in time, which the brief forbids. It now splits V in the second, which needs a lying initiator and two clocks that agree on a
-false week. The brief promises nothing there. One wrong clock is not enough, because the neighbour's must agree.
+first, where all are honest and N was back in time, which the specification forbids. It now splits V in the second, which needs a lying initiator and two clocks that agree on a
+false week. The specification promises nothing there. One wrong clock is not enough, because the neighbour's must agree.
 Test: `commit_after_an_absence_is_overdue_only_if_the_clock_of_the_neighbour_agrees`.
 
 ## Attempt at 802

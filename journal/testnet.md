@@ -81,7 +81,7 @@ repeat of an invoice that the peer had saved. The node now keeps its list of pee
 
 ## Several hosts
 
-Only a few megabytes of results can be collected from a large cluster, so each host reduces its logs to summaries and
+The logs of a large network are too large to collect, so each host reduces its logs to summaries and
 host 0 checks those. The hosts meet at one mailbox with idempotent requests. In the measured phase they send
 independent heartbeats instead of keeping in step, so a paused host stalls nobody, and host 0 holds nothing that it
 cannot get again. That is why host 0 can be resumed too.

@@ -1,6 +1,6 @@
 # Two unnoticed copies of a node, or an upgrade from 0.1.0, split a lift
 
-**Status:** Fixed for clones of a running initiator. The disk copy is a [documented outcome](../split-attribution.md#second-reading-of-the-proofs). The brief allows the case of the upgrade.
+**Status:** Fixed for clones of a running initiator. The disk copy is a [documented outcome](../split-attribution.md#second-reading-of-the-proofs). The specification allows the case of the upgrade.
 
 **Found by:** The documents, and the reproduction `staged_upgrade_split` (by models).
 

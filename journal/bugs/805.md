@@ -11,8 +11,8 @@ The rest describes 0.4.0.
 |---|---|---|---|
 | After a snapshot is restored, a block or a write-off is gone, a withdrawn document is sent, and nothing asks for a confirmation | Those decisions are in no log | [Fixed](../rollback-detection.md) from the connection of a peer whose log has grown. If no log has grown, files and messages equal those of an ordinary restart. Until that connection, the other trustlines run with the old decisions | `rollback_does_not_silently_undo_a_block`, `rollback_does_not_silently_undo_a_write_off`, `rollback_does_not_send_a_withdrawn_document` |
 | The same after a snapshot with memory is resumed, or an original wakes after its copy has stopped, although logs have grown | A trustline that has caught up in this run is not checked | The check found it, and was [removed](659.md): the two cases look the same, and a woken original must continue unattended | `rollback_does_not_silently_undo_a_write_off_in_a_resumed_process` |
-| A `queued` document is lost with its issuer's disk | The peer was away, so there was one copy | None exists without a third holder. The brief promises only saved invoices | `queued_document_outlasts_the_disk_of_its_issuer` |
-| Both ends return to old disks, and a saved invoice is gone | Both copies are destroyed | None exists without a third holder, and the brief lets each firm see only its own trustlines. Encrypted copies at other partners would be a new feature | `saved_invoice_outlasts_the_disks_of_both_ends` |
+| A `queued` document is lost with its issuer's disk | The peer was away, so there was one copy | None exists without a third holder. The specification promises only saved invoices | `queued_document_outlasts_the_disk_of_its_issuer` |
+| Both ends return to old disks, and a saved invoice is gone | Both copies are destroyed | None exists without a third holder, and the specification lets each firm see only its own trustlines. Encrypted copies at other partners would be a new feature | `saved_invoice_outlasts_the_disks_of_both_ends` |
 
 [610](610.md) is the same loss after a restore.
 
