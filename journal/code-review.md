@@ -319,3 +319,40 @@ A model that wrote none of them read the changes since 15a433ea: three proofs, t
 | The dropped tail | No saved entry is dropped. The sequencer answers only once its confirmation is durable, and each run of the follower has new nonces (`refusal_on_another_disk_drops_no_saved_entry`). Not tested: the note after the drop is left out once the sequencer's quota is used up |
 | A slow node's takeover | It only releases a claim, before any reservation |
 | The debtor's reports | No counterexample by reading. The new rules lower the clearable amount, apart from the documented end after 20 days |
+
+## Seventh review
+
+A model that wrote none of them read format 9, the changes of recovery and of write timing since 9f61b21f, and the changed tests. It tried the storage on real nodes,
+and the outbox in the simulator.
+
+| Finding | Cause | Test of the fix |
+|---|---|---|
+| Two queries with `sqlite3` made a node refuse an intact ledger | The second left an empty WAL, and only a missing one counted as another SQLite's checkpoint | `query_by_another_sqlite_is_no_damage_and_hides_none` |
+| A withdrawn invoice was saved, although two of three holders had the withdrawal | A replaced list of holders was stored only while a document waited. The third holder returned the invoice later | `former_holder_does_not_undo_a_withdrawal_` |
+| A bank row passed the invoice that it named, and so paid another one | The names were checked only after a rejection, and no unknown invoice refuses a bank row | `bank_payment_does_not_pass_` |
+| The peer's queued invoice was refused, although a higher limit was queued for it | A change that waited for holders counted as blocked, and so was not reported to the peer | `invoice_of_the_peer_does_not_pass_the_waiting_limit_` |
+
+The last fix has a price: while a higher limit waits for holders, so do the peer's documents.
+
+| Trial | Result |
+|---|---|
+| `SIGKILL`, `ENOSPC` or `EIO` at a write, sync, truncation or deletion during the conversion of formats 5 and 8 | Of 706 runs, the fault ended 398. Each next start had format 9, the same balances and invoices, and a backup that succeeded |
+| A ledger of 27 MB on a filesystem with 50, 120, 150, 180 and 230% of that free | The node starts twice in each case. Only the last has checksums |
+| 25 backups by another process during the conversion, invoices and kills | Each restores, and the result can be backed up |
+| Five earlier programs started on format 9 | The current one opens the ledger afterwards |
+| Deferred `settle` entries and uploads, by reading | They move only the start of a transaction or an upload. Replies and messages still wait for their sync |
+
+Not tried: a power loss, Windows, and a hosted export. Three documented outcomes were reproduced: `wal_checkpoint` by another program counts as damage, a new
+invoice can use the limit that a waiting one needs, and a second rollback loses a withdrawal that no holder has received.
+
+| Changed test | Verdict |
+|---|---|
+| 801 (three cases), 804, 805, 7652, 7654 and 7751 are no longer expected to fail | As strict, with the same faults and more cases |
+| 7552 changes bytes of the file instead of a setting | Wider: it covers every page, by the header's bytes and each 13th of the others |
+| The bills and statements of ledger versions 9 and 10 | Justified. No changed expectation pays or clears more than before |
+| The known seeds of 515 and 516 | As strict: the bound and the searched range are unchanged. Seeds 11,002 and 11,009 are no longer run |
+| `old_disk_does_not_resume_a_run_whose_file_it_has_lost` interrupts later, and lets a log grow | Easier alone. `undetected_rollback_to_the_middle_of_a_run_pays_no_bill_again` has the case without growth |
+| `finishes_an_interrupted_run_once_its_suppliers_have_answered` replaces the test of resuming | As strict: it compares what all files pay of each bill |
+| The check of the promises | Looser: 360 s of faults instead of 400, exports compared as sorted lines, and a round with two lost disks is skipped unless its trustline is idle. Stricter: an amount that stays provisional fails |
+| The check of upgrades lets a clearable amount rise by the opposite side's holds | Looser, with a reason in the rules of 0.4.0 that the reader did not verify |
+| The simulator's sums of open items, and the test with Pebble | Equal. CI runs that test with all features |
