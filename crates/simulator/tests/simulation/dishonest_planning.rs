@@ -185,7 +185,7 @@ fn assert_no_seed_misses(attack: Attack, known_seeds: &[u64], bug_number: u32) {
 #[test]
 #[should_panic(expected = "bug 516")]
 fn firms_that_keep_pushes_on_many_links_do_not_stop_the_others() {
-    assert_no_seed_misses(Attack::KeepPushes, &[516, 12_114, 12_522], 516);
+    assert_no_seed_misses(Attack::KeepPushes, &[12_050, 12_053, 516], 516);
 }
 
 /// Bug 515 makes about 1 of 200 seeds miss.
@@ -204,7 +204,7 @@ fn firms_that_return_pushes_and_adapt_do_not_stop_the_others() {
 #[test]
 #[should_panic(expected = "bug 515")]
 fn firms_that_return_pushes_and_forge_floods_do_not_stop_the_others() {
-    assert_no_seed_misses(Attack::ReturnPushes(|level| level + 25), &[11_001, 12_114, 12_522], 515);
+    assert_no_seed_misses(Attack::ReturnPushes(|level| level + 25), &[12_083], 515);
 }
 
 #[test]
