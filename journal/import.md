@@ -51,7 +51,7 @@ found that `NORD01` and `Nord01` split one Sage invoice in two. Two forms stay r
 spreadsheet that writes an exponent has usually dropped digits, and a value in an unnamed last column, because an unquoted
 `1,240.00` looks the same.
 
-About 650 further copies, which included the four workload files, found no misread. Files that a model wrote one by one found one: the
+About 650 further copies, which included the four workload files, found no misread. Model-written files found one: the
 plain and QuickBooks layouts ignored a `Status` column, and posted paid invoices.
 
 A row of 32 MiB of commas took 630 MB, because the parser keeps the offset of every cell. A limit of 256 KiB on what it may
