@@ -339,7 +339,7 @@ The last fix has a price: while a higher limit waits for holders, so do the peer
 | `SIGKILL`, `ENOSPC` or `EIO` at a write, sync, truncation or deletion during the conversion of formats 5 and 8 | Of 706 runs, the fault ended 398. Each next start had format 9, the same balances and invoices, and a backup that succeeded |
 | A ledger of 27 MB on a filesystem with 50, 120, 150, 180 and 230% of that free | The node starts twice in each case. Only the last has checksums |
 | 25 backups by another process during the conversion, invoices and kills | Each restores, and the result can be backed up |
-| Five earlier programs started on format 9 | The current one opens the ledger afterwards |
+| Four earlier programs started on format 9 | Each refuses it, and the current one opens the ledger afterwards |
 | Deferred `settle` entries and uploads, by reading | They move only the start of a transaction or an upload. Replies and messages still wait for their sync |
 
 Not tried: a power loss, Windows, and a hosted export. Three documented outcomes were reproduced: `wal_checkpoint` by another program counts as damage, a new
