@@ -11,7 +11,7 @@ use sinbrook_platform::random::generate_random_bytes;
 use utoipa::ToSchema;
 
 use super::XeroSettings;
-use super::session::{Session, build_url};
+use super::session::{Session, Tenant, Tokens, build_url};
 use crate::{ConnectorError, OutboundPolicy, Result};
 
 /// Xero accepts HTTP only for `localhost`. Nothing listens there: the owner copies the URL, which also works for a node
@@ -27,20 +27,6 @@ pub struct XeroAuthorization {
     pub url: String,
     /// The secret for the connector's settings.
     pub code_verifier: String,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Tokens {
-    pub access_token: String,
-    pub refresh_token: String,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub(super) struct Tenant {
-    pub tenant_id: String,
-    tenant_type: String,
-    pub tenant_name: Option<String>,
 }
 
 /// The result of a sign-in.

@@ -3,15 +3,14 @@
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use sinbrook_formats::numbers::hash_text;
 use sinbrook_platform::clock::read_uptime;
 use ureq::Agent;
 use ureq::http::{Method, Request};
 
-use super::authorization::{Tenant, Tokens};
 use crate::{ConnectorError, OutboundPolicy, Result};
 
 /// Replaces the origins of all of Xero's hosts.
@@ -44,6 +43,20 @@ fn encode_form(pairs: &[(&str, &str)]) -> String {
 struct Pagination {
     page_count: usize,
     item_count: usize,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Tokens {
+    pub access_token: String,
+    pub refresh_token: String,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct Tenant {
+    pub tenant_id: String,
+    pub tenant_type: String,
+    pub tenant_name: Option<String>,
 }
 
 pub(super) struct Session {

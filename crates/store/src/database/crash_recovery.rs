@@ -10,8 +10,8 @@ use super::legacy::import_directory;
 use super::locator::import_copy;
 use super::log::{Overlay, read_log, sync_log};
 use super::migration::migrate_database;
-use super::page_checksums::open_database;
-use super::schema::{BLOCK_FORMAT, Salt, open_read_only, read_format, read_salt};
+use super::page_checksums::{open_database, open_read_only};
+use super::schema::{BLOCK_FORMAT, Salt, read_format, read_salt};
 use super::transaction::{apply_writes, run_transaction};
 use super::wal::Wal;
 

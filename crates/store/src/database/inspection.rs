@@ -12,7 +12,8 @@ use super::checked_rows::decode_checked_row;
 use super::crash_recovery::recover_database;
 use super::entry_blocks::stream_entries;
 use super::legacy::has_legacy_data;
-use super::schema::{decode_record, get_entry_key, open_read_only, read_format};
+use super::page_checksums::open_read_only;
+use super::schema::{decode_record, get_entry_key, read_format};
 
 /// Returns whether the ledger in `data_directory` belongs to the firm with `first_key`, or `None` if it has no entry.
 ///

@@ -26,10 +26,11 @@ use super::StoreError;
 use super::checked_rows::append_checksum;
 use super::entry_blocks::{append_entries, stream_entries};
 use super::log::{read_log, read_record};
+use super::page_checksums::open_read_only;
 use super::record_blocks::{PREFIXES, write_records};
 use super::schema::{
     BLOCK_FORMAT, BLOCK_TABLES, FORMAT_4_TABLES, RECORD_TABLE, SEQUENCE_BITS, decode_record, decode_record_row,
-    encode_identity, get_namespace, open_read_only, read_salt,
+    encode_identity, get_namespace, read_salt,
 };
 use super::transaction::{apply_writes, dismiss_refusals, insert_spelling};
 

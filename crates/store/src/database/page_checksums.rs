@@ -10,7 +10,24 @@ use sinbrook_sqlite::checksums::{
 
 use super::StoreError;
 use super::paths::get_wal_path;
-use super::schema::{FORMAT_VERSION, LEDGER_FILE_NAME, PAGE_BYTES};
+use super::schema::{FORMAT_VERSION, LEDGER_FILE_NAME, PAGE_BYTES, disable_replanning, is_empty, read_format};
+
+/// Returns a connection to the ledger in `data_directory`, and its format version.
+pub(super) fn open_read_only(data_directory: &Path) -> Result<(Connection, i32), StoreError> {
+    let path = data_directory.join(LEDGER_FILE_NAME);
+    if !path.exists() {
+        return Err(StoreError::Missing(path));
+    }
+    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let connection = open_ledger(data_directory, flags)?;
+    connection.execute_batch("PRAGMA cache_size = -128")?;
+    disable_replanning(&connection)?;
+    if is_empty(&connection)? {
+        return Err(StoreError::Missing(path));
+    }
+    let format_version = read_format(&connection, &path)?;
+    Ok((connection, format_version))
+}
 
 /// Opens the ledger in `data_directory`.
 ///

@@ -26,10 +26,11 @@ use super::StoreError;
 use super::checked_rows::decode_checked_row;
 use super::entry_blocks::{self, BlockCache};
 use super::log::{Overlay, open_log, sync_log};
+use super::page_checksums::open_read_only;
 use super::record_blocks;
 use super::schema::{
     self, BLOCK_FORMAT, MAX_SEQUENCE, RECORD_FORMAT, RESTORED_MODE_KEY, Salt, decode_record, decode_record_row,
-    get_entry_key, get_namespace, open_read_only,
+    get_entry_key, get_namespace,
 };
 use super::wal::Wal;
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, OpenFlags, Row};
+use rusqlite::{Connection, Row};
 use serde::de::DeserializeOwned;
 use sinbrook_protocol::ledger::{Document, DocumentKind, Side};
 use sinbrook_protocol::recovery::RESTORE_KEY;
@@ -13,7 +13,6 @@ use sinbrook_sqlite::checksums::{SMALL_PAGE_BYTES, has_reserved_bytes};
 use sinbrook_sqlite::row_store::TABLE as ROW_TABLE;
 
 use super::StoreError;
-use super::page_checksums::open_ledger;
 
 /// The name of the database in a data directory. The names of its auxiliary files start with it.
 pub const LEDGER_FILE_NAME: &str = "ledger.sqlite";
@@ -75,23 +74,6 @@ pub(super) const RESTORED_MODE_KEY: &str = "local/restored-mode";
 
 /// Random bytes that identify one state of one database.
 pub(super) type Salt = [u8; 16];
-
-/// Returns a connection to the ledger in `data_directory`, and its format version.
-pub(super) fn open_read_only(data_directory: &Path) -> Result<(Connection, i32), StoreError> {
-    let path = data_directory.join(LEDGER_FILE_NAME);
-    if !path.exists() {
-        return Err(StoreError::Missing(path));
-    }
-    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    let connection = open_ledger(data_directory, flags)?;
-    connection.execute_batch("PRAGMA cache_size = -128")?;
-    disable_replanning(&connection)?;
-    if is_empty(&connection)? {
-        return Err(StoreError::Missing(path));
-    }
-    let format_version = read_format(&connection, &path)?;
-    Ok((connection, format_version))
-}
 
 /// Makes the query plans of `connection` independent of the parameters, which no index of the ledger depends on. SQLite
 /// otherwise compiles a cached statement again whenever it has a bound limit, or compares a key with a bound 0 or 1.

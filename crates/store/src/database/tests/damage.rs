@@ -59,7 +59,7 @@ fn read_settings(directory: &Path) -> Result<Vec<Record>, StoreError> {
 
 /// Reads every page of every table and index.
 fn check_pages(directory: &Path) -> Result<(), StoreError> {
-    schema::check_ledger(&schema::open_read_only(directory)?.0, directory)
+    schema::check_ledger(&page_checksums::open_read_only(directory)?.0, directory)
 }
 
 #[test]
@@ -125,7 +125,7 @@ fn reader_of_format_8_outlasts_its_conversion() {
     let directory = tempdir().unwrap();
     create_format_8(directory.path());
     let reader = Reader::open(directory.path()).unwrap();
-    let (snapshot, _) = schema::open_read_only(directory.path()).unwrap();
+    let (snapshot, _) = page_checksums::open_read_only(directory.path()).unwrap();
     snapshot.execute_batch("BEGIN; SELECT * FROM lift_log").unwrap();
     let mut store = Store::open(directory.path()).unwrap();
     store.commit(create_settings()).unwrap();
@@ -133,5 +133,5 @@ fn reader_of_format_8_outlasts_its_conversion() {
     assert_eq!(reader.read_prefix("settings/").unwrap().len(), 40);
     drop(reader);
     check_pages(directory.path()).unwrap();
-    assert_eq!(schema::open_read_only(directory.path()).unwrap().1, FORMAT_VERSION);
+    assert_eq!(page_checksums::open_read_only(directory.path()).unwrap().1, FORMAT_VERSION);
 }
