@@ -356,3 +356,71 @@ invoice can use the limit that a waiting one needs, and a second rollback loses 
 | The check of the promises | Looser: 360 s of faults instead of 400, exports compared as sorted lines, and a round with two lost disks is skipped unless its trustline is idle. Stricter: an amount that stays provisional fails |
 | The check of upgrades lets a clearable amount rise by the opposite side's holds | Looser, with a reason in the rules of 0.4.0 that the reader did not verify |
 | The simulator's sums of open items, and the test with Pebble | Equal. CI runs that test with all features |
+
+## The time of the tests
+
+The goal was 10 minutes on two cores, which is 20 CPU minutes. It is not met. Each test of `cargo test --workspace` ran in a process of its
+own, and its CPU time includes the nodes that it started. Other work kept all 32 cores busy, which slows the same code by a varying factor of up to 2.
+
+| CPU minutes | Before | After |
+|---|---|---|
+| The simulator's 510 tests | 85.1 | 53.2 |
+| Real nodes and the bookkeeping model, 350 tests | 8.6 | 8.5, on two cores |
+| All other tests | 0.4 | Not measured again |
+| The build of the workspace's crates, without dependencies | About 36: the whole run less its tests | 34.6 |
+
+| Change | Gain by itself |
+|---|---|
+| The tests of bugs 515 and 516 try their known seeds one by one, and start the parallel search only if none misses | 1,213 s to 52 s. The search had started a run on each core, so two cores gain far less |
+| The checker sums the open items without three lookups for each. The sum was half of a profile | The test with 20,000 open invoices: 145 s to 4 s, with the next row |
+| `opt-level = 3` without debug assertions, for the core and the simulator | 40 seeds of the campaign, alternately: 6.7, 5.3 and 6.1 s against 4.7, 4.3 and 4.5 s. The simulator's other tests: 62.5 to 52.3 minutes |
+| Also without incremental builds | 3.9, 3.9 and 4.4 s. Not taken, because each edit would rebuild its whole crate |
+
+A first pair of runs showed a factor of 2.4 for the build settings, which was noise.
+
+What remains is simulated traffic. In the profiles of ten of the longest tests, no function has over 6%. Three tests take 20 of the 53 minutes: the
+60 large networks of bug 515, `false_initial_levels_do_not_stop_the_other_firms` and `ordinary_histories`. Only fewer seeds or smaller networks would meet the goal.
+
+On two cores, all tests of real nodes pass. They take 13.0 minutes with the default of two threads, and 6.5 with `--test-threads 4`, because they mostly
+wait: their CPU time is under 7 minutes. The run also showed that one test needed Pebble, against the README. It now has the feature `pebble-tests`.
+
+## The size
+
+The limit is 115,000 lines of Rust. A search for what can go without losing behaviour found about 90 lines, so the limit is not met.
+
+| Search | Found |
+|---|---|
+| Each public function and constant marked `#[deprecated]`, so that the compiler lists all its uses in all crates | Four functions without a use, and two that only tests used, are removed. Five more serve only tests, and stay |
+| The same for public fields and variants, except the API's types | None that was removed: those with few uses are encodings, errors or deserialized input |
+| Functions that share at least 45% of their token sequences | The log in memory of both planners' tests, and three helpers that format a date. Each exists once now. The other pairs are routes with their OpenAPI attributes, or have a few lines |
+| `Statistics` in the core and in the API | One type now. The earlier reason for two has gone, because `ledger` depends on `utoipa` |
+| Wire versions before 0.4.0 | A check of ledger version 3 before a relay's shutdown notice, which is removed. The protocol name of 0.1.0 stays, because it tells that owner to upgrade |
+| Switches that are off by default | Three options of `testnet` and the relay's setting. None is an experiment that lost |
+
+Seven import cycles between files are also removed, by moves only.
+
+| Crate | Product | Test tools and benchmarks | Tests |
+|---|---|---|---|
+| `simulator` | 0 | 8,826 | 13,157 |
+| `sinbrook` | 4,872 | 1,081 | 12,507 |
+| `ledger` | 12,252 | 95 | 1,974 |
+| `reports` | 8,314 | 0 | 2,679 |
+| `formats` | 7,565 | 0 | 2,069 |
+| `service` | 8,519 | 0 | 44 |
+| `reconciliation` | 5,812 | 0 | 1,376 |
+| `store` | 5,069 | 113 | 1,049 |
+| `engine` | 5,534 | 0 | 485 |
+| `protocol` | 5,686 | 0 | 233 |
+| `discovery` | 5,126 | 0 | 229 |
+| `testnet` | 0 | 4,294 | 228 |
+| `server` | 3,925 | 0 | 33 |
+| `lift` | 1,868 | 0 | 905 |
+| `connectors` | 2,110 | 0 | 24 |
+| `host` | 1,667 | 0 | 37 |
+| `platform` | 1,180 | 0 | 101 |
+| `client` | 997 | 0 | 0 |
+| `sqlite` | 561 | 0 | 62 |
+| All: 132,658 | 81,057 | 14,409 | 37,192 |
+
+Comments are 13,700 of these lines, and empty lines 11,800. The product alone is far below the limit. To meet it, 17,700 lines would have to go: more than
+the simulator and `testnet` without their tests, or nearly half of all tests. That is a choice of scope, and no clean-up.
