@@ -52,3 +52,10 @@ pub fn filter_map_in_parallel<T: Send, R: Send>(
     }
     items.into_iter().filter_map(function).collect()
 }
+
+/// Starts `task` on up to `max_count` workers, and does not wait for it. With one core it never runs.
+pub fn spawn_on_workers(max_count: usize, task: impl Fn() + Clone + Send + 'static) {
+    if let Some(pool) = &*POOL {
+        (0..max_count.min(pool.current_num_threads() - 1)).for_each(|_| pool.spawn(task.clone()));
+    }
+}
