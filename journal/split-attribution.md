@@ -3,7 +3,7 @@
 ## Problem
 
 Failures that outlast the deadlines can split a reachable firm ([801](bugs/801.md)), and a lying initiator can split a firm that
-pauses for 3 s ([802](bugs/802.md)). Of the changes below, the correction of ages and overdue commits are in the product.
+pauses for 3 s ([802](bugs/802.md)). Of the changes below, only the correction of ages is in the product.
 
 ## Other grades of verdict
 
@@ -151,12 +151,11 @@ What a dishonest node can take or freeze is unchanged. A dishonest debtor that b
 abort final early. The gain, which is that debtor's own loss, then falls on the next node upstream. Where two neighbours both have ages that are too
 low, the correction at the first can move the split to the second.
 
-## Overdue commits
+## Overdue commits, which were removed
 
-All earlier attempts changed the firm that was wrongly split. But in each of the four directed cases, the commit came from a neighbour that had
-itself returned after its real cutoff or deadline, and that neighbour knows this. It now stores the real age of its verdict. With such an *overdue* commit, it waits
-10 s on a new connection, and answers an abort, or Cancel from upstream, with an abort. That needs no new message and no new stored field. Without the 10 s,
-a neighbour that returned from its night committed just before its other side aborted.
+In each of the four directed cases, the commit comes from a neighbour that has itself returned after its real cutoff or deadline. The commit "Yield an overdue commit to a
+neighbour that knows of an abort" stored the real age of a verdict. A node with such an *overdue* commit waited 10 s on a new connection, and answered an abort, or Cancel from
+upstream, with an abort. That needed no new message and no new stored field.
 
 Seeds 96,000,000 to 96,002,999 with failures of up to three weeks, of which none failed a check. A temporary counter took the split firms that had
 no fault of over three days around the deadlines.
@@ -164,29 +163,30 @@ no fault of over three days around the deadlines.
 | Variant | Directed cases fixed | Split firms | Present, or off for up to three days |
 |---|---|---|---|
 | No change | 0 of 4 | 166 | 5 |
-| The overdue node yields to a known abort (chosen) | 3 | 168 | 4 |
+| The overdue node yields to a known abort (that commit) | 3 | 168 | 4 |
 | Also, a node that has not aged and was back in time refuses a commit from upstream after its real cutoff | 4 | 184 | 6 |
 | An overdue commit never goes downstream before that neighbour's verdict (without the 10 s) | 4 | 224 | Not counted |
 
-I built the last variant first, and expected it to cost nothing, because a committed loop also sends its commit from downstream. But where several firms are away,
-the commit from upstream often reaches them first, and without it their arc aborts. Both variants that fix the fourth case thus split more firms, and no fewer present ones. In that case the
-firm gains the amount, so it stays open. The campaign is too small to show the chosen rule's gain; only the directed cases do, also with absent nodes that are killed, asleep or isolated.
+I expected the last variant to cost nothing, because a committed loop also sends its commit from downstream. But where several firms are away,
+the commit from upstream often reaches them first, and without it their arc aborts.
 
-Not built: a question that travels along the arc before an overdue commit. It could fix both remaining cases of [801](bugs/801.md), and needs a new signal.
+A second model then broke the committed variant. After a restart, the real age came from the wall clock and a reservation's booking time. A downstream neighbour that backdates
+its reservation, or one wrong clock, makes a commit of the first minute look overdue. The check of the upstream neighbour's clock does not help, because it is read when that
+neighbour returns, a week later. A firm that was reachable all week then aborts upstream and loses the amount, which is worse than the bug.
 
-### Two proofs
+Monotonic time alone is not enough either, by reasoning: a node that was paused for four days, is present at its deadline and gets a commit on the ninth day would also yield. A safe rule
+must know that the node was absent at its deadline. Yielding only downstream causes no loss, but moves a gain to a reachable firm in the same runs, and the campaign shows no benefit.
+Not built: a question that travels along the arc before an overdue commit, which needs a new signal.
 
-**A night at the deadline.** Node U has committed and is away, N is its downstream neighbour, and W is N's. A second failure keeps the commit from W's other side.
+## A night at the deadline
+
+Node U has committed and is away, N is its downstream neighbour, and W is N's. A second failure keeps the commit from W's other side.
 W must abort at some time T, by the two runs above. Let N be off from just before T until after it. If U is back during that night and the protocol still counts it as in time, U
-must not be split, and W, which was always there, must not be either. So N is. To exclude this run, U's time must end a whole night before T, for each pair
-of neighbours. A deadline period would then grow by a night for each hop, to 5 weeks for the usual 25 hops and to 6 years for the longest loop, and any one firm could freeze a loop for that long. A
-weekend would still do the same. The specification allows this split: N is unreachable at its own deadline.
-Test: `firm_that_is_off_at_its_deadline_bears_the_split_of_a_neighbour_`.
+must not be split, and W, which was always there, must not be either. So N is.
 
-**Two wrong clocks and a liar.** In the two runs of the last section, N and V see the same, so one of them is split in one run. The product used to split N in the
-first, where all are honest and N was back in time, which the specification forbids. It now splits V in the second, which needs a lying initiator and two clocks that agree on a
-false week. The specification promises nothing there. One wrong clock is not enough, because the neighbour's must agree.
-Test: `commit_after_an_absence_is_overdue_only_if_the_clock_of_the_neighbour_agrees`.
+To exclude this run, U's time must end a whole night before T, for each pair of neighbours. A deadline period would then grow by at least a night for each hop, to 3 weeks for 25 hops and to
+3 years for the longest loop, and any one firm could freeze a loop for that long. A weekend would still do the same. The specification allows this split: N is unreachable at its own deadline.
+`firm_that_is_off_at_its_deadline_bears_` asserts it. The argument does not cover a U that returns too late, which stays in [801](bugs/801.md). It has had no second reading.
 
 ## Attempt at 802
 

@@ -8,9 +8,6 @@ use crate::age::AgeClock;
 use crate::record::{Edge, EdgeStage};
 use crate::{Direction, LiftRecord, RECOVERY_PERIOD, Signal};
 
-/// An overdue commit waits this long on a new connection, so that a neighbour that has just returned hears its other side first.
-pub(crate) const OVERDUE_COMMIT_DELAY: Duration = Duration::from_secs(10);
-
 /// A lift's record, and the state that a restart loses.
 #[derive(Debug)]
 pub(crate) struct Lift {
@@ -19,8 +16,8 @@ pub(crate) struct Lift {
     pub reserved_at: Option<Time>,
     /// When this run reached the verdict.
     pub decided_at: Option<Time>,
-    /// The booking time of each reservation that a sync has shown as open, indexed by [`Direction`].
-    pub booking_times: [Option<Time>; 2],
+    /// The booking time of the downstream reservation, once a sync has shown it as open.
+    pub booked_at: Option<Time>,
     /// When this run last updated the age in `record`.
     pub age_updated_at: Option<Time>,
     /// The token of the downstream offer that this run made.
@@ -63,7 +60,7 @@ impl Lift {
             record,
             reserved_at: None,
             decided_at: None,
-            booking_times: [None; 2],
+            booked_at: None,
             age_updated_at: None,
             token: None,
             is_offer_sent: false,
@@ -130,7 +127,7 @@ impl Lift {
         for direction in Direction::ALL {
             let real_age = match (self.reserved_at, direction) {
                 (Some(start), _) => Some(now - start),
-                (None, Direction::Downstream) => self.get_booking_age(direction, clock.get_wall_time(now)),
+                (None, Direction::Downstream) => self.booked_at.map(|start| clock.get_wall_time(now) - start),
                 // With a wrong wall clock, a dishonest neighbour could make the node abort before the downstream deadline.
                 (None, Direction::Upstream) => None,
             };
@@ -145,20 +142,6 @@ impl Lift {
         }
     }
 
-    /// Returns the time from the booking of the reservation in `direction` to `wall_time`.
-    pub fn get_booking_age(&self, direction: Direction, wall_time: Time) -> Option<Duration> {
-        Some(wall_time - self.booking_times[direction as usize]?)
-    }
-
-    /// Returns the age of a verdict at `now`, with the periods that the counted age has left out. A settled edge shows that a
-    /// lost disk had the verdict, at an unknown age.
-    pub fn compute_verdict_age(&self, now: Time, clock: &AgeClock) -> Duration {
-        let booking_age = self.booking_times.into_iter().flatten().max().map(|start| clock.get_wall_time(now) - start);
-        let real_age = self.reserved_at.map(|start| now - start).or(booking_age).unwrap_or_default();
-        let has_settled_edge = self.record.edges.iter().flatten().any(|edge| !edge.is_open());
-        self.record.age.elapsed.max(if has_settled_edge { Duration::ZERO } else { real_age })
-    }
-
     /// Returns when the result of a rule can next change without an input.
     pub fn compute_timeout(&self, now: Time, clock: &AgeClock, caught_up_times: [Option<Time>; 2]) -> Option<Time> {
         let LiftRecord { schedule, age, verdict, .. } = &self.record;
@@ -167,10 +150,7 @@ impl Lift {
         }
         let thresholds = [RECOVERY_PERIOD, schedule.get_forward_cutoff(), schedule.get_deadline()];
         let awaits_reveal = verdict.is_none() && (schedule.is_initiator() || schedule.is_first());
-        let may_be_overdue = self.record.reachability.verdict_age >= schedule.get_forward_cutoff();
-        let delay_ends = caught_up_times.into_iter().flatten().map(|time| time + OVERDUE_COMMIT_DELAY);
         let timeouts = [
-            delay_ends.filter(|&end| may_be_overdue && verdict.is_some() && now < end).min(),
             self.get_reveal_end().filter(|&end| awaits_reveal && now < end),
             self.unlock_time,
             clock

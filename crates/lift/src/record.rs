@@ -49,7 +49,7 @@ pub(crate) enum EdgeStage {
 /// What grades a node's verdict.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Reachability {
-    /// The age of the lift when the node reached its verdict, with the absences that the counted age leaves out.
+    /// The age of the lift when the node reached its verdict.
     pub verdict_age: Duration,
     /// Within the recovery period, the node had a quorum and a commit that was older than any counted absence.
     pub is_commit_confirmed: bool,

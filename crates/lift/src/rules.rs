@@ -111,20 +111,10 @@ impl Lift {
     }
 
     /// The signal table. `has_caught_up` tells for each [`Direction`] whether that trustline is known, and has delivered
-    /// the neighbour's log and signals in this run. `peer_wall_time` is the clock of the neighbour in `direction`, once
-    /// the current connection has done so for the [`OVERDUE_COMMIT_DELAY`](crate::lift::OVERDUE_COMMIT_DELAY).
-    pub fn choose_signal(
-        &self,
-        now: Time,
-        direction: Direction,
-        has_caught_up: [bool; 2],
-        peer_wall_time: Option<Time>,
-    ) -> Option<Signal> {
+    /// the neighbour's log and signals in this run.
+    pub fn choose_signal(&self, now: Time, direction: Direction, has_caught_up: [bool; 2]) -> Option<Signal> {
         let verdict = match self.record.verdict {
             None => return self.choose_undecided_signal(now, direction, has_caught_up),
-            Some(Outcome::Committed(secret)) if self.is_commit_overdue(direction, peer_wall_time) => {
-                peer_wall_time.map(|_| self.choose_overdue_verdict(direction, secret))?
-            }
             Some(Outcome::Committed(secret)) => self.grade_commit(direction, secret),
             Some(Outcome::Aborted) if self.record.reachability.was_cut_off[direction as usize] => {
                 Verdict::UnconfirmedAbort
@@ -134,23 +124,6 @@ impl Lift {
             Some(Outcome::Aborted) => Verdict::Abort,
         };
         Some(Signal::Decided(verdict, None))
-    }
-
-    /// Returns whether the node has committed so late that the nodes in `direction` may have aborted, unless the neighbour has
-    /// committed too. Its `peer_wall_time` must not contradict that, so one wrong clock makes no commit overdue.
-    fn is_commit_overdue(&self, direction: Direction, peer_wall_time: Option<Time>) -> bool {
-        let schedule = &self.record.schedule;
-        let max_age = if direction == Downstream { schedule.get_forward_cutoff() } else { schedule.get_deadline() };
-        self.record.reachability.verdict_age >= max_age
-            && self.get_peer_commit(direction).is_none()
-            && peer_wall_time.is_none_or(|time| self.get_booking_age(direction, time) >= Some(max_age))
-    }
-
-    /// A neighbour whose lift has not aged would accept an overdue commit, and bear this node's split. So it gets an abort if it has
-    /// had one from its other side.
-    fn choose_overdue_verdict(&self, direction: Direction, secret: Secret) -> Verdict {
-        let has_abort = if direction == Upstream { self.is_cancelled() } else { self.has_peer_aborted(Downstream) };
-        if has_abort { Verdict::Abort } else { Verdict::Commit(secret) }
     }
 
     /// A commit that the current connection has carried keeps its grade there, so that a waiting lift sends nothing.

@@ -5,7 +5,7 @@ use sinbrook_ledger::{LiftId, LinkId, Reservation, Side, Time, TrustlineId, Viol
 use super::reservations::UNMATCHED_SIGNAL;
 use super::{LiftOutput, Participant};
 use crate::record::EdgeStage;
-use crate::{RECOVERY_PERIOD, Signal};
+use crate::{Direction, RECOVERY_PERIOD, Signal};
 
 /// What the rules need to know about one trustline.
 #[derive(Debug)]
@@ -21,22 +21,14 @@ pub(super) struct Neighbour {
     pub has_caught_up: bool,
     /// No connection has done so since the start or since [`Participant::handle_data_loss`].
     is_stale: bool,
-    /// The last reading of the neighbour's wall clock.
-    pub wall_time: Time,
 }
 
 impl Participant {
     /// Adds the trustline with the next [`LinkId`], on which this node has `side`.
     pub fn add_link(&mut self, trustline: TrustlineId, side: Side) {
-        self.neighbours.push(Neighbour {
-            trustline,
-            side,
-            is_synced: false,
-            caught_up_at: None,
-            has_caught_up: false,
-            is_stale: true,
-            wall_time: Time::default(),
-        });
+        let neighbour =
+            Neighbour { trustline, side, is_synced: false, caught_up_at: None, has_caught_up: false, is_stale: true };
+        self.neighbours.push(neighbour);
     }
 
     /// Takes the evidence, found at `time`, that another run has signed entries which this node lacks.
@@ -88,7 +80,9 @@ impl Participant {
                 (lift.received_signals[direction as usize], lift.sent_signals[direction as usize]) = (None, None);
                 lift.is_evictable = true;
                 lift.is_unlocked |= reservation.is_unlocked;
-                lift.booking_times[direction as usize] = Some(reservation.booked_at);
+                if direction == Direction::Downstream {
+                    lift.booked_at = Some(reservation.booked_at);
+                }
             } else {
                 self.reject_reservation(link, lift_id);
             }
@@ -126,9 +120,8 @@ impl Participant {
         Ok(())
     }
 
-    /// Takes the current reading of the wall clock of the neighbour on `link`.
-    pub fn handle_peer_clock(&mut self, now: Time, link: LinkId, peer_wall_time: Time) {
-        self.neighbours[link.get_index()].wall_time = peer_wall_time;
+    /// Takes the current reading of any peer's wall clock.
+    pub fn handle_peer_clock(&mut self, now: Time, peer_wall_time: Time) {
         if self.clock.confirm_wall_clock(now, peer_wall_time) {
             self.table.remove_expired(peer_wall_time);
         }

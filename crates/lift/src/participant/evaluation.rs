@@ -6,7 +6,7 @@ use sinbrook_ledger::{LiftId, LinkId, Outcome, Settle, Side, Time};
 
 use super::connections::Neighbour;
 use super::{LiftOutput, Participant};
-use crate::lift::{Lift, OVERDUE_COMMIT_DELAY};
+use crate::lift::Lift;
 use crate::record::EdgeStage;
 use crate::{Direction, Signal};
 
@@ -72,7 +72,7 @@ impl Participant {
             true => lift.choose_late_verdict(now, self.get_caught_up_times(lift)),
             false => lift.choose_verdict(now),
         };
-        lift.record.reachability.verdict_age = lift.compute_verdict_age(now, &self.clock);
+        lift.record.reachability.verdict_age = lift.record.age.elapsed;
         lift.decided_at = lift.record.verdict.map(|_| now);
         self.outputs.extend(lift.record.verdict.map(LiftOutput::Decided));
         let max_delay = match lift.record.verdict {
@@ -89,11 +89,8 @@ impl Participant {
         let has_caught_up = Direction::ALL.map(|direction| self.has_caught_up(lift, direction));
         for direction in Direction::ALL {
             let Some(link) = self.get_synced_link(lift, direction) else { continue };
-            let neighbour = &self.neighbours[link.get_index()];
-            let peer_wall_time =
-                neighbour.caught_up_at.filter(|&time| time + OVERDUE_COMMIT_DELAY <= now).map(|_| neighbour.wall_time);
-            let signal = lift.choose_signal(now, direction, has_caught_up, peer_wall_time);
-            if neighbour.side == Side::Sequencer && lift.is_edge_unlocked(direction, signal) {
+            let signal = lift.choose_signal(now, direction, has_caught_up);
+            if self.neighbours[link.get_index()].side == Side::Sequencer && lift.is_edge_unlocked(direction, signal) {
                 self.outputs.push_back(LiftOutput::Unlock(link, lift_id));
             }
             let Some(signal) = signal else { continue };

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use sinbrook_ledger::Outcome;
-use sinbrook_lift::Signal;
 
 use crate::fixture::*;
 
@@ -158,29 +157,5 @@ fn waiting_lift_wakes_once_an_hour_sends_nothing_and_warns_four_days_ahead() {
         let status = node.participant.list_reservations(node.now)[1];
         assert_eq!((status.link, status.awaited_link, status.amount, status.age), (DOWNSTREAM, UPSTREAM, AMOUNT, age));
         assert_eq!((status.time_to_deadline, status.is_deadline_near), (Some(DEADLINE - age), is_deadline_near));
-    }
-}
-
-#[test]
-fn commit_after_an_absence_is_overdue_only_if_the_clock_of_the_neighbour_agrees() {
-    for (link, source, signal) in [(UPSTREAM, DOWNSTREAM, Signal::Cancel), (DOWNSTREAM, UPSTREAM, ABORT)] {
-        for peer_clock_lag in [Duration::ZERO, 4 * DAY] {
-            let mut node = Fixture::start_lift(2);
-            node.restart_node(8 * DAY);
-            node.connect_links(&[source]);
-            node.receive_signal(source, node.build_commit());
-            node.sync_link(link);
-            assert!(node.has_committed() && !node.signals.contains_key(&link));
-            node.participant.handle_peer_clock(node.now, link, node.now - peer_clock_lag);
-            node.receive_signal(link, signal);
-            node.participant.handle_caught_up(node.now, link);
-            node.advance_participant();
-            node.run_for(10 * SECOND);
-            let secret = node.settlements.get(&link).map_or_else(
-                || node.signals[&link].get_secret(),
-                |&outcome| (outcome != Outcome::Aborted).then_some(node.secret),
-            );
-            assert_eq!(secret.is_none(), peer_clock_lag.is_zero(), "link is {link:?}");
-        }
     }
 }

@@ -38,6 +38,13 @@ pub fn start_ring_with_third_fault(kind: CrashKind, delay: Duration, duration: D
     ring
 }
 
+#[test]
+#[should_panic(expected = "bug 801")]
+fn firm_that_is_off_for_the_night_of_its_deadline_is_not_split() {
+    let mut ring = start_ring_with_third_fault(CrashKind::Kill, 7 * DAY - 2 * HOUR, 14 * HOUR);
+    assert!(!is_split_at_rest(&mut ring, 3), "bug 801: node 3 is split after one night");
+}
+
 /// All nodes are honest. Node 2 gives node 1 no credit, and announces its payment while node 4 is down.
 #[test]
 #[should_panic(expected = "bug 7752")]
