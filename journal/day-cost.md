@@ -47,6 +47,33 @@ invoice, so the last cent decides. In the model, a threshold of a sixtieth of th
 | Small excess stops as without limits | 1,688 | 1,071 | 43 |
 | The threshold falls after each admission | 1,680 | 1,221 | 29 |
 
+The falling threshold still lifted each batch to the last cent. Most of the refusals that this avoids come from whole debts, so walks now take those,
+and other amounts from an eighth of the usual threshold. On workload seed 1:
+
+| Each change by itself | Score | Refusals | Messages | Hops |
+|---|---|---|---|---|
+| The threshold falls after each admission | 96.6 | 1,692 | 1,051 | 37.2 |
+| It never falls | 91.8 | 1,807 | 453 | 10.0 |
+| It falls after every 2nd; 4th; 16th admission | 95.0; 94.7; 93.8 | 1,690; 1,721; 1,740 | 797; 670; 519 | 29.9; 25.3; 18.8 |
+| It falls 10 s later, and half as fast | 96.1 | 1,687 | 1,216 | 32.1 |
+| Admission every 480 s | 96.3 | 1,692 | 757 | 29.6 |
+| A restore costs 10 more levels | 96.0 | 1,679 | 908 | 31.4 |
+| It never falls, and whole debts do not wait | 94.1 | 1,708 | 514 | 13.1 |
+| The same, with a quarter of the stopped excess | 94.4 | 1,700 | 700 | 13.0 |
+| The same, with the threshold divided by 2; 4; 8; 16 | 95.5; 95.6; 95.2; 95.9 | 1,685; 1,690; 1,672; 1,685 | 587; 647; 714; 803 | 17.7; 21.8; 26.3; 31.2 |
+
+| Score, refusals, messages, hops | Falling | Divided by 2 | By 4 | By 8 (chosen) |
+|---|---|---|---|---|
+| `uniform`, seed 9201 | 97.4, 1,670, 1,009, 34.6 | 96.3, 1,634, 567, 16.6 | 97.2, 1,640, 648, 21.4 | 97.1, 1,672, 730, 25.2 |
+| `uniform`, seed 9511 | 96.9, 1,631, 1,006, 35.4 | 95.3, 1,598, 590, 17.5 | 96.3, 1,624, 669, 22.4 | 97.3, 1,639, 717, 26.0 |
+| `hubs` with a limit share of 0.8, seed 9513 | 98.6, 1,218, 888, 28.0 | 95.9, 1,250, 535, 14.8 | 97.6, 1,221, 584, 18.4 | 98.6, 1,225, 648, 22.3 |
+| `tiers`, seed 9512 | 92.6, 2,671, 511, 12.5 | 94.3, 2,668, 359, 6.9 | | |
+| `uniform`, seed 9531, run after the choice | 96.7, 1,781, 989, 30.3 | | | 95.9, 1,771, 673, 24.0 |
+
+The day score ranks above hops, so I chose the largest divisor that meets 750 messages. Over five days it saves 30% of the messages and a quarter of the hops, and costs 0.4 points.
+The target of 9 hops is still missed. A backlog has no hold, so its time should not change; that was not measured. The change also gives the attacks of bugs 515 and 516 another course.
+Their search then met 3 misses in about 210 seeds, where it had needed about 640 for 2. That may be chance or a loss, and was not measured further.
+
 With 6 to 65 times the rate, even the exact model refuses up to 10% more than 0.4.0: restores concentrate the cancellations on fewer trustlines. There, every batch admits debt and a restore costs six cancels.
 Refusals against 0.4.0 on nine such workloads: −4.2, −2.7, −1.5, −0.9, −0.5, −0.1, +1.5, +4.3 and +8.3%. The last has a limit share of 0.9, and misses the target of 5%. The day score
 there falls by about 5 points, to between 86 and 92%. All nine were used for tuning.
@@ -60,7 +87,11 @@ The model's script for office hours, applied to one of these graphs, gives the s
 
 `tiers` with 8,000 firms (seed 9301, 167,000 invoices) scores 97.1 for 606 messages and 7.2 hops, against 98.4, 419 and 7.0 with 500 firms and late cycles. Its median new cycle waits 667 s.
 With a fixed threshold of 0.4, `uniform` went from 97.6, 480 and 9.9 with 500 firms to 97.1, 609 and 13.0 with 2,000.
-With the final threshold and 6,000 firms (seed 9301) it has 97.0, 977 and 18.0, and misses both cost targets. No larger day was run.
+With the final threshold and 6,000 firms (seed 9301) it has 97.0, 977 and 18.0, and misses both cost targets.
+
+Two hours of `tiers` with 40,000 firms (9f61b21f, seed 9501, 166,680 invoices) cost 517 messages and 8.7 hops per invoice, and loops had 30 hops. P1 to P5 held, 90% followed the last invoice
+by 77 s, and silence by 203 s. The score was 86.6. What waits at closing time should be a larger share of so short a day, and its hops are probably lower than a whole day's, so
+neither figure settles its target. The run took 30 CPU minutes and 9.9 GB.
 
 ## What failed
 

@@ -70,3 +70,6 @@ before closing time could explain the [earlier 38.9% against 11.1%](correctable-
 
 Two results remain open. Both scores are far below the reference, by 20 and 72 points. The real processes also reached 90% later than every
 simulation on both days. On the short day they sent almost no message for 50 s before that, so CPU time is not the cause.
+
+A day of 360 s (seed 9521, 2,677 faults) ran at b8b4ef77 in the profiling profile, with a load average of 55 to 110. Its time limit of 10 minutes ended it before silence, so P1 to P5 were **not checked**.
+Its progress lines show all 7,200 invoices answered, and 12% of the day's optimum cancelled one second before closing time. The simulator's three seeds scored 10.3, 13.7 and 6.5, and the solver 81.3.

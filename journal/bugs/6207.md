@@ -1,6 +1,6 @@
 # 6207: Fresh seeds of the campaign that fail
 
-- **Status:** six seeds were errors of the checks. The other three no longer fail, and are not explained.
+- **Status:** six seeds were errors of the checks. The other four no longer fail, and are not explained.
 - **Found by:** 120,500 seeds from 4,000,000 and 5,000,000, of which 9 failed.
 
 | Set and seed | Failure | Cause |
@@ -12,3 +12,9 @@
 | Restores, 5,001,365 | Not silent in time | Unknown. A loop of 24 firms with hops of about 0.6 s was still planning after 6,500 plan messages in 400 s. It passes since the changes to the control of walks |
 
 Later runs of 1,000 to 2,000 fresh seeds of each set, 58,500 in all, found [7704](7704.md) and [7705](7705.md). The 32,000 after those fixes pass.
+
+Seeds from 21,000,000 of all eleven sets, 500 at a time and on several builds, found one more. With lost directories past the deadlines, seed 21,012,117 failed at
+b8b4ef77: a node with an old disk and a clock four years behind refused an entry of its catch-up as booked in the future. Its clock was right 70 ms later, and the trustline then
+synced. The check at rest still found that violation recorded. Why it was neither cleared nor excused is not traced, and no amount was wrong. The seed takes another course at 5112b008.
+
+The three older seeds were not traced again, so their causes are still unknown.
