@@ -58,7 +58,10 @@ pub fn find_state(node: &Node, link: LinkId, now: Time) -> (ClearingState, Optio
             let is_due_later =
                 |(cause, _): &(Cause, _)| matches!(cause, Cause::Held | Cause::Immature | Cause::AwaitsSetOff);
             let is_limited = !causes.iter().all(is_due_later) && ledger.get_immature_amount(debtor) == Amount::ZERO;
-            return if is_limited {
+            // An announcement can hold more than the invoices that it names, once the books have settled those.
+            return if matches!(causes[..], [(Cause::Held, _)]) {
+                (ClearingState::Held, None)
+            } else if is_limited {
                 (ClearingState::NotClearable, None)
             } else {
                 (ClearingState::NotDue, ledger.get_next_maturity())

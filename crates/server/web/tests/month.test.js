@@ -172,6 +172,11 @@ test("trades, clears, pays on Fridays and closes a month without typing an amoun
       await xero.callMethod("record_transfer", ["ACCREC", `S-${week}`, "50", clock.formatDay()]);
       await runConnector(bakery);
     }
+    if (weekday === TUESDAY && week === 4) {
+      // The cafe's last payment exceeds the new invoice, so it holds all of it.
+      const isHeld = async () => (await listTrustlines(bakery.node)).some(({ clearing }) => clearing.state === "held");
+      await waitUntil("the debt of the cafe is held", isHeld);
+    }
     if (weekday === THURSDAY) {
       // The payment of last Friday holds as much debt until the posted day is 5 days later.
       const expected = formatDecimal(listRemainders(week)[0]);
