@@ -51,6 +51,6 @@ one. A liar can send what the first sends, and the follower has nothing else. Re
 The confirmation of a restore does not accept them, because it is given for all trustlines and before the entries arrive. Pausing only the set-offs would not do: a batch can have its own.
 An honest pair whose history of past days is not in the follower's record pays with one command.
 
-**Test:** `sequencer_cannot_backdate_the_entries_that_it_returns_to_a_lost_disk`, whose first case was expected to fail. `lost_disk_gets_the_approved_invoices_of_past_days_back` is the honest case.
+**Test:** `sequencer_cannot_backdate_the_entries_that_it_returns_to_a_lost_disk`, whose first case was expected to fail. `lost_disk_gets_the_approved_invoices_of_past_days_back` is the honest case. `recovery.test.js` has the acceptance on real nodes.
 
 **Cost:** A follower that needs more than two approval limits of past days from its peer, and not from its record, receives those entries twice, and keeps 32 bytes for each meanwhile.

@@ -37,11 +37,14 @@ export function createClearingButton() {
   });
 }
 
-export function createRestoreButton(title = "Confirm the restore") {
+/** @param {boolean} isRestored A restored node reports its switch as off, so only another one proposes to keep it. */
+export function createConfirmationButton(isRestored) {
+  const title = isRestored ? "Confirm the restore" : "Send the queued documents";
   return createOwnerActionButton(title, async () => {
     const note = "All earlier queued documents are then sent. Withdraw those that no longer apply first.";
+    const value = isRestored || (await getJson("/v1/clearing")).enabled;
     /** @type {import("../components/fields.js").Field[]} */
-    const fields = [{ name: "enabled", label: "Take part in clearing", type: "checkbox", value: true }];
+    const fields = [{ name: "enabled", label: "Take part in clearing", type: "checkbox", value }];
     openFormDialog({ title, note, fields, submitLabel: "Confirm" }, async (values) => {
       await sendJson("PUT", "/v1/clearing", { enabled: values.enabled === "true" });
     });

@@ -1,6 +1,6 @@
 // What needs attention, each item with the buttons that resolve it.
 
-import { createDateButton, createRestoreButton } from "../actions/clearing.js";
+import { createConfirmationButton, createDateButton } from "../actions/clearing.js";
 import { createAcceptanceButton } from "../actions/keys.js";
 import { createLimitsButton } from "../actions/trustlines.js";
 import { getJson, isOwner, MAX_PAGE_SIZE } from "../api.js";
@@ -36,8 +36,7 @@ function createRow(record, kind, message, buttons) {
 
 /** @param {AttentionItem} item */
 function createItemButton({ kind, trustline_id }) {
-  if (kind === "restored") return createRestoreButton();
-  if (kind === "unconfirmed_documents") return createRestoreButton("Send the queued documents");
+  if (kind === "restored" || kind === "unconfirmed_documents") return createConfirmationButton(kind === "restored");
   if (kind === "wrong_clock") return createDateButton();
   if (kind === "outdated_source") return createWriteButton("Import", () => location.assign("#/import"));
   if (kind === "failed_connector")
