@@ -14,6 +14,7 @@ use sinbrook_simulator::simulator::{CrashKind, Direction, FaultKind, Lie, Option
 
 use crate::campaign::get_seeds;
 use crate::invariants::REST_TIMEOUT;
+use crate::statements::{build_listed_invoice, build_statement};
 use crate::support::{DAY, DEBT, HOUR, LIMIT, MINUTE, QUEUED, SAVED, SECOND, SimulationExt, add_loop};
 
 const OWNER: u32 = 0;
@@ -275,6 +276,39 @@ fn new_invoice_passes_no_waiting_limit_that_decides_it() {
     simulation.run_for(15 * DAY);
     assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER), ["queued", "new", "small", "large"]);
     assert!(simulation.get_disk(OWNER).get_refusals().is_empty());
+}
+
+#[test]
+#[should_panic(expected = "bug 9501: [false, false, false] are saved")]
+fn waiting_terms_and_statements_stop_no_invoice_for_days() {
+    let today = build_network(0).get_time().get_date();
+    let terms = Document { number: "terms".into(), body: DocumentBody::Amend(vec![Setting::GrantedLimit(LIMIT)]) };
+    let cases = [
+        (vec![terms.clone()], [OWNER, CUSTOMER], build_invoice("new", CENT)),
+        (vec![terms], [CUSTOMER, OWNER], build_invoice("new", CENT)),
+        (
+            build_statement("a", today, [("queued", CENT)]),
+            [OWNER, CUSTOMER],
+            build_listed_invoice("new", CENT, today, 60),
+        ),
+    ];
+    let results = cases.map(|(waiting_documents, [issuer, debtor], invoice)| {
+        let mut simulation = restart_without_two_holders(&waiting_documents);
+        simulation.post_document(issuer, debtor, invoice);
+        simulation.run_for(DAY);
+        simulation.get_view(issuer, debtor).pending_count == 0 && simulation.get_disk(issuer).get_refusals().is_empty()
+    });
+    assert!(results == [true; 3], "bug 9501: {results:?} are saved");
+}
+
+#[test]
+#[should_panic(expected = "bug 9502: [\"new\"] are saved")]
+fn new_invoice_leaves_the_limit_to_a_waiting_one() {
+    let mut simulation = restart_without_two_holders(&[]);
+    simulation.post_document(OWNER, CUSTOMER, build_invoice("new", Amount::MAX));
+    simulation.run_for(15 * DAY);
+    let numbers = list_invoices(&simulation, CUSTOMER, OWNER);
+    assert!(numbers == ["queued"], "bug 9502: {numbers:?} are saved");
 }
 
 #[test]

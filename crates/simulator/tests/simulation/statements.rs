@@ -11,7 +11,7 @@ use sinbrook_simulator::simulator::{CrashKind, FaultKind, Options, Simulation, b
 use crate::support::{DAY, DEBT, HOUR, LIMIT, MINUTE, QUEUED, Ring, SAVED, SECOND, SimulationExt, build_pair};
 use crate::trustlines::sweep_steps;
 
-fn build_listed_invoice(number: impl ToString, amount: Amount, today: Date, due_day_count: i32) -> Document {
+pub fn build_listed_invoice(number: impl ToString, amount: Amount, today: Date, due_day_count: i32) -> Document {
     let (issue_date, due_date) = (today.add_days(-5), Some(today.add_days(due_day_count)));
     let body =
         DocumentBody::ImportedInvoice { amount, issue_date, due_date, is_listed: true, open: None, exclusion: None };
