@@ -10,6 +10,7 @@ use sinbrook_formats::table::is_equal_ignoring_case;
 use sinbrook_protocol::TrustlineId;
 
 use crate::connection::ConnectionArguments;
+use crate::terminal::Stdout;
 
 /// Names the node and the form of the output.
 #[derive(clap::Args)]
@@ -24,7 +25,7 @@ pub struct ActionArguments {
 impl ActionArguments {
     /// Prints `response` with `--json`, or else `text`.
     pub fn print_result(&self, response: &Value, text: &str) -> anyhow::Result<()> {
-        Ok(if self.json { writeln!(io::stdout(), "{response:#}") } else { writeln!(io::stdout(), "{text}") }?)
+        Ok(if self.json { writeln!(Stdout, "{response:#}") } else { writeln!(Stdout, "{text}") }?)
     }
 
     /// Prints how far a document has come.

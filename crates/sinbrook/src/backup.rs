@@ -16,6 +16,7 @@ use sinbrook_store::phrase::RecoveryPhrase;
 use sinbrook_store::restore::{Restoration, restore_backup};
 
 use crate::action::block_on;
+use crate::terminal::Stdout;
 
 /// What the owner of a restored data directory must do.
 pub const CONFIRMATION_NOTE: &str = "The node takes its later settings from the partners that hold its recovery record, \
@@ -109,7 +110,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
     };
     let result =
         json!({"file": arguments.file.to_string_lossy(), "data_directory": arguments.data_directory.to_string_lossy()});
-    Ok(writeln!(io::stdout(), "{}", if arguments.json { format!("{result:#}") } else { text })?)
+    Ok(writeln!(Stdout, "{}", if arguments.json { format!("{result:#}") } else { text })?)
 }
 
 /// Writes a backup to the new file `path`, and returns whether it is encrypted. The incomplete copy has the private key, so a stop signal deletes it, and

@@ -1,5 +1,6 @@
 //! `sinbrook demo`: a small network that clears its debt and stays up.
 
+use std::io::Write;
 use std::net::{Ipv4Addr, UdpSocket};
 
 use anyhow::{Context, ensure};
@@ -9,6 +10,7 @@ use sinbrook_testnet::network::{DEFAULT_BASE_PORT, Network, NetworkOptions, wait
 use sinbrook_testnet::run::{RunOptions, run_workload};
 
 use crate::action::block_on;
+use crate::terminal::Stdout;
 
 /// A demo reserves this many TCP ports by binding the UDP port with the first of their numbers.
 const BLOCK_PORT_COUNT: usize = 64;
@@ -42,14 +44,15 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     workload.write(directory.path())?;
     let (base_port, _reservation) = reserve_ports(arguments.base_port, 2 * arguments.firms);
     let network_options = NetworkOptions::new(directory.path(), base_port);
-    println!(
+    writeln!(
+        Stdout,
         "Starting {} firms, each with its own node, to clear {} invoices.",
         arguments.firms,
         workload.invoices.len()
-    );
+    )?;
     block_on(async {
         let outcome = run_workload(directory.path(), &network_options, &RunOptions::default()).await?;
-        print!("{}", outcome.report.context("the run gave no report")?);
+        write!(Stdout, "{}", outcome.report.context("the run gave no report")?)?;
         ensure!(outcome.is_success, "the run failed a check");
         if !arguments.exit {
             tokio::try_join!(wait_for_signal(), print_page_links(&outcome.network))?;
@@ -87,11 +90,11 @@ async fn print_page_links(network: &Network) -> anyhow::Result<()> {
     let mut nodes: Vec<_> = network.nodes.iter().collect();
     nodes.sort_by_key(|node| node.trustlines.len());
     for (label, node) in [("A hub", nodes[nodes.len() - 1]), ("A small firm", nodes[nodes.len() / 2])] {
-        println!("\n{label}: {} with {} trustlines", node.config.name, node.trustlines.len());
-        println!("  {}", format_page_link(&network.get_api_url(node), &node.config.api_token));
-        println!("  --data-directory {}", node.data_directory.display());
+        writeln!(Stdout, "\n{label}: {} with {} trustlines", node.config.name, node.trustlines.len())?;
+        writeln!(Stdout, "  {}", format_page_link(&network.get_api_url(node), &node.config.api_token))?;
+        writeln!(Stdout, "  --data-directory {}", node.data_directory.display())?;
     }
-    println!("\nPress Ctrl-C to stop the nodes and delete their data.");
+    writeln!(Stdout, "\nPress Ctrl-C to stop the nodes and delete their data.")?;
     Ok(())
 }
 

@@ -1,6 +1,6 @@
 //! `sinbrook host`.
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
@@ -21,6 +21,7 @@ use crate::backup::describe_move;
 use crate::init::FirmArguments;
 use crate::listing::print_table;
 use crate::phrase::ask_phrase;
+use crate::terminal::Stdout;
 
 /// Browsers and curl resolve this name and its subdomains to the loopback address.
 const TRIAL_DOMAIN: &str = "sinbrook.localhost";
@@ -130,8 +131,8 @@ struct Selection {
 pub fn run_command(Arguments { host_directory, json, command }: Arguments) -> anyhow::Result<()> {
     let path = host_directory.context("name the host with --host-directory or SINBROOK_HOST_DIRECTORY")?;
     let print_result = |value: Value, text: String| match json {
-        true => writeln!(io::stdout(), "{value:#}"),
-        false => writeln!(io::stdout(), "{text}"),
+        true => writeln!(Stdout, "{value:#}"),
+        false => writeln!(Stdout, "{text}"),
     };
     let directory = match &command {
         Command::Init(arguments) => HostDirectory::create(&path, build_settings(arguments)?)?,

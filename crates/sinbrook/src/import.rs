@@ -20,6 +20,7 @@ use sinbrook_formats::import::{
 
 use crate::connection::ConnectionArguments;
 use crate::listing::{borrow_query, build_query, print_table};
+use crate::terminal::Stdout;
 
 /// The most files in one request, which keeps its URL short.
 const MAX_REQUEST_FILE_COUNT: usize = 500;
@@ -263,15 +264,14 @@ impl FileArguments {
             if let Some(count) = report["unlisted_row_count"].as_u64().filter(|count| *count > 0) {
                 *state_counts.entry("further rows").or_default() += count as usize;
             }
-            if self.json { writeln!(io::stdout(), "{report}") } else { print_report(report, columns) }?;
+            if self.json { writeln!(Stdout, "{report}") } else { print_report(report, columns) }?;
         }
         let counts: Vec<_> =
             state_counts.iter().map(|(state, count)| format!("{count} {}", state.replace('_', " "))).collect();
         let mut summary = if counts.is_empty() { "no documents".into() } else { counts.join(", ") };
         if self.dry_run {
             summary += "; nothing was posted";
-        }
-        if state_counts.contains_key("unmatched") {
+        } else if state_counts.contains_key("unmatched") {
             summary +=
                 "\n`sinbrook transfers` lists them for `confirm-payment --transfer ID` or `resolve-transfer ID`.";
         }
@@ -290,7 +290,7 @@ impl FileArguments {
         {
             bail!(summary);
         }
-        Ok(if self.json { Ok(()) } else { writeln!(io::stdout(), "\n{summary}") }?)
+        Ok(if self.json { Ok(()) } else { writeln!(Stdout, "\n{summary}") }?)
     }
 }
 
@@ -316,19 +316,19 @@ fn print_report(report: &Value, columns: &[&str]) -> io::Result<()> {
     }
     for (heading, rows) in [("Refused", get_list(report, "refused")), ("Skipped", get_list(report, "skipped"))] {
         if !rows.is_empty() {
-            writeln!(io::stdout(), "\n{heading}:")?;
+            writeln!(Stdout, "\n{heading}:")?;
             print_table(rows, &["row", "number", "counterparty", "amount", "reason"])?;
         }
     }
     if get_list(report, "columns").iter().any(|column| column["field"].is_null()) {
-        writeln!(io::stdout(), "\nColumns:")?;
+        writeln!(Stdout, "\nColumns:")?;
         print_table(get_list(report, "columns"), &["name", "field", "example"])?;
     } else if !get_list(report, "ignored_columns").is_empty() {
-        writeln!(io::stdout(), "\nIgnored columns: {}", report["ignored_columns"])?;
+        writeln!(Stdout, "\nIgnored columns: {}", report["ignored_columns"])?;
     }
     questions::print_summary(&report["summary"])?;
     get_list(report, "warnings")
         .iter()
         .filter_map(Value::as_str)
-        .try_for_each(|warning| writeln!(io::stdout(), "\nWarning: {warning}"))
+        .try_for_each(|warning| writeln!(Stdout, "\nWarning: {warning}"))
 }

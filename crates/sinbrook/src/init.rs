@@ -1,5 +1,6 @@
 //! `sinbrook init`.
 
+use std::io::Write;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs};
 use std::ops::Range;
 use std::path::PathBuf;
@@ -10,6 +11,8 @@ use sinbrook_protocol::currency::get_decimal_count;
 use sinbrook_store::config::{self, Config, ConfigError};
 use sinbrook_store::initialization::{Initialization, initialize_data_directory};
 use sinbrook_store::phrase::RecoveryPhrase;
+
+use crate::terminal::Stdout;
 
 /// Ports below the range from which Linux assigns ports to outbound sockets.
 const DEFAULT_PORTS: Range<u16> = 20_000..32_000;
@@ -94,20 +97,28 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         initialize_data_directory(&arguments.data_directory, &config, true)?;
     if is_recovery {
         let content = if public_key.is_some() { "a key" } else { "a firm's data" };
-        println!("The directory has {content}, so this is a recovery. {}", crate::backup::CONFIRMATION_NOTE);
+        writeln!(Stdout, "The directory has {content}, so this is a recovery. {}", crate::backup::CONFIRMATION_NOTE)?;
     }
     let describe_loss = || ConfigError::MissingKey(arguments.data_directory.clone()).to_string();
     let public_key = public_key.map_or_else(describe_loss, |key| key.to_string());
 
     let data_directory = arguments.data_directory.display();
-    println!("Created {data_directory} for {} ({}).", config.name, config.currency);
-    println!("  Public key  {public_key}");
-    println!("  Peers dial  {}", config.advertised_address.as_deref().unwrap_or("nothing: this node dials them"));
-    println!("  API         {} (the token is in {})", config.get_api_url(), config::CONFIG_FILE_NAME);
+    writeln!(Stdout, "Created {data_directory} for {} ({}).", config.name, config.currency)?;
+    writeln!(Stdout, "  Public key  {public_key}")?;
+    writeln!(
+        Stdout,
+        "  Peers dial  {}",
+        config.advertised_address.as_deref().unwrap_or("nothing: this node dials them")
+    )?;
+    writeln!(Stdout, "  API         {} (the token is in {})", config.get_api_url(), config::CONFIG_FILE_NAME)?;
     if !is_recovery {
-        println!("{}", crate::phrase::format_phrase(&RecoveryPhrase::load(&arguments.data_directory)?.to_string()));
+        writeln!(
+            Stdout,
+            "{}",
+            crate::phrase::format_phrase(&RecoveryPhrase::load(&arguments.data_directory)?.to_string())
+        )?;
     }
-    println!("Start the node with: sinbrook run --data-directory {data_directory}");
+    writeln!(Stdout, "Start the node with: sinbrook run --data-directory {data_directory}")?;
     Ok(())
 }
 

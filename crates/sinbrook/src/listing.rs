@@ -6,6 +6,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 use crate::connection::ConnectionArguments;
+use crate::terminal::Stdout;
 
 /// A longer cell is printed in full, but does not widen its column.
 const MAX_COLUMN_WIDTH: usize = 80;
@@ -35,7 +36,7 @@ impl ListArguments {
         let query = [build_query(self)?, build_query(filter)?].concat();
         let page: Value = self.connection.connect()?.get(path, &borrow_query(&query))?;
         if self.json {
-            return Ok(writeln!(io::stdout(), "{page:#}")?);
+            return Ok(writeln!(Stdout, "{page:#}")?);
         }
         let mut items = page["items"].as_array().cloned().unwrap_or_default();
         // The totals of the ageing report.
@@ -46,7 +47,7 @@ impl ListArguments {
         }
         print_table(&items, columns)?;
         if let Some(refusals) = page["refusals"].as_array().filter(|refusals| !refusals.is_empty()) {
-            writeln!(io::stdout(), "\nQueued documents that were refused:")?;
+            writeln!(Stdout, "\nQueued documents that were refused:")?;
             print_table(refusals, &["peer_name", "refused_at", "kind", "number", "amount", "error/message"])?;
         }
         if let Some(cursor) = page["next_cursor"].as_str() {
@@ -79,9 +80,11 @@ pub fn borrow_query(query: &[(String, String)]) -> Vec<(&str, &str)> {
     query.iter().map(|(name, value)| (name.as_str(), value.as_str())).collect()
 }
 
-/// Prints `items` with one aligned column for each of `columns`.
+/// Prints `items` with one aligned column for each of `columns`. That of `error/message` has the heading `ERROR`.
 pub fn print_table(items: &[Value], columns: &[&str]) -> io::Result<()> {
-    let headings = columns.iter().map(|column| column.rsplit('/').next().unwrap_or(column).to_uppercase()).collect();
+    let format_heading =
+        |column: &str| column.trim_end_matches("/message").rsplit('/').next().unwrap_or(column).to_uppercase();
+    let headings = columns.iter().copied().map(format_heading).collect();
     let format_row = |item: &Value| -> Vec<String> {
         columns.iter().map(|column| item.pointer(&format!("/{column}")).map(format_cell).unwrap_or_default()).collect()
     };
@@ -92,7 +95,7 @@ pub fn print_table(items: &[Value], columns: &[&str]) -> io::Result<()> {
     for row in &rows {
         let line: String = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
         // A refusal can quote a peer, whose text must not control the terminal.
-        writeln!(io::stdout(), "{}", line.trim_end().replace(char::is_control, " "))?;
+        writeln!(Stdout, "{}", line.trim_end().replace(char::is_control, " "))?;
     }
     Ok(())
 }

@@ -1,5 +1,10 @@
 //! The `sinbrook` command line. Each module holds one command or group of commands.
 
+#![deny(clippy::print_stdout)]
+
+#[macro_use]
+mod terminal;
+
 mod action;
 mod addresses;
 mod backup;
@@ -40,10 +45,12 @@ mod suite;
 mod testnet;
 mod trustlines;
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+
+use crate::terminal::Stdout;
 
 /// A peer-to-peer trade-credit network that cancels cyclic debt.
 #[derive(Parser)]
@@ -153,7 +160,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Recovery(command) => recovery::run_command(command),
         Command::Backup(command) => backup::run_command(command),
         Command::Report(command) => report::run_command(command),
-        Command::Openapi => Ok(writeln!(io::stdout(), "{:#}", sinbrook_server::api::openapi::build_document())?),
+        Command::Openapi => Ok(writeln!(Stdout, "{:#}", sinbrook_server::api::openapi::build_document())?),
         Command::Completion { shell } => print_completion(shell),
     }
 }
@@ -161,7 +168,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
 fn print_completion(shell: clap_complete::Shell) -> anyhow::Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Arguments::command(), "sinbrook", &mut script);
-    Ok(io::stdout().write_all(&script)?)
+    Ok(Stdout.write_all(&script)?)
 }
 
 fn parse_arguments() -> Arguments {

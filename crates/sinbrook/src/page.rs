@@ -1,10 +1,12 @@
 //! `sinbrook page`.
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::PathBuf;
 
 use sinbrook_client::format_page_link;
 use sinbrook_store::config::Config;
+
+use crate::terminal::Stdout;
 
 /// The arguments of `sinbrook page`.
 #[derive(clap::Args)]
@@ -21,5 +23,5 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let config = Config::load(&arguments.data_directory)?;
     let token = if arguments.read_only { &config.read_only_api_token } else { &config.api_token };
-    Ok(writeln!(io::stdout(), "{}", format_page_link(&config.get_api_url(), token))?)
+    Ok(writeln!(Stdout, "{}", format_page_link(&config.get_api_url(), token))?)
 }

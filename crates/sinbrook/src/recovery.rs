@@ -1,5 +1,6 @@
 //! The commands for the recovery record that partners store.
 
+use std::io::Write;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
@@ -14,6 +15,7 @@ use sinbrook_store::phrase::RecoveryPhrase;
 
 use crate::action::{ActionArguments, block_on};
 use crate::phrase::{PHRASE_VARIABLE, ask_phrase, format_phrase};
+use crate::terminal::Stdout;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -138,12 +140,13 @@ fn recover_directory(arguments: RecoverArguments) -> anyhow::Result<()> {
         (config.listen_address, config.advertised_address, config.relay) = (None, None, false);
     }
     let config = record.write_directory(data_directory)?;
-    println!(
+    writeln!(
+        Stdout,
         "Recovered the key and the settings of {}. Check the addresses and take the API tokens in config.toml.\n\
          Make sure that its previous node is stopped, then run: sinbrook run --data-directory {}\n\
          It fetches everything else from its partners, and then resumes by itself. `sinbrook recovery` shows how far it is.",
         config.name,
         data_directory.display()
-    );
+    )?;
     Ok(())
 }

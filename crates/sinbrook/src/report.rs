@@ -16,6 +16,7 @@ use crate::action::{find_trustline, send_with_question};
 use crate::connection::ConnectionArguments;
 use crate::listing::{ListArguments, borrow_query, build_query, print_table};
 use crate::output_file::OutputFile;
+use crate::terminal::Stdout;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -377,19 +378,19 @@ fn add_totals(files: &[PathBuf], is_json: bool) -> anyhow::Result<()> {
         add_file().with_context(|| format!("cannot add {}", path.display()))?;
     }
     if is_json {
-        return Ok(writeln!(io::stdout(), "{:#}", json!(sum))?);
+        return Ok(writeln!(Stdout, "{:#}", json!(sum))?);
     }
     let rows = Vec::from_iter(sum.items.iter().map(|total| json!(total)));
     print_table(&rows, &["name", "cleared", "signed_at", "public_key"])?;
     let FirmTotal { currency, period, .. } = &sum.items[0];
-    writeln!(io::stdout(), "Cleared together, {period}: {} {}", sum.cleared, currency.escape_debug())?;
-    Ok(writeln!(io::stdout(), "Each figure is its firm's own claim. Check that these keys are those of the firms.")?)
+    writeln!(Stdout, "Cleared together, {period}: {} {}", sum.cleared, currency.escape_debug())?;
+    Ok(writeln!(Stdout, "Each figure is its firm's own claim. Check that these keys are those of the firms.")?)
 }
 
 fn verify_file(file: &Path, is_json: bool) -> anyhow::Result<()> {
     let statement = std::fs::File::open(file).with_context(|| format!("cannot read {}", file.display()))?;
     let verification = verify_statement(statement)?;
-    let mut output = io::stdout().lock();
+    let mut output = Stdout;
     if is_json {
         return Ok(writeln!(output, "{:#}", json!(verification))?);
     }

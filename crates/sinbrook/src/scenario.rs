@@ -1,5 +1,6 @@
 //! `sinbrook scenario`.
 
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::ensure;
@@ -7,6 +8,7 @@ use sinbrook_testnet::network::{DEFAULT_BASE_PORT, NetworkOptions};
 use sinbrook_testnet::scenario::{ScenarioOptions, run_scenario};
 
 use crate::action::block_on;
+use crate::terminal::Stdout;
 
 /// The arguments of `sinbrook scenario`.
 #[derive(clap::Args)]
@@ -25,8 +27,8 @@ pub struct Arguments {
 pub fn run_command(Arguments { options, report: report_path, base_port }: Arguments) -> anyhow::Result<()> {
     let directory = tempfile::Builder::new().prefix("sinbrook-scenario-").tempdir()?;
     let (report, findings) = block_on(run_scenario(&options, &NetworkOptions::new(directory.path(), base_port)))?;
-    println!("{report}");
-    findings.iter().for_each(|finding| println!("{finding}"));
+    writeln!(Stdout, "{report}")?;
+    findings.iter().try_for_each(|finding| writeln!(Stdout, "{finding}"))?;
     report_path.iter().try_for_each(|path| report.write(path))?;
     ensure!(report.is_success(), "a promise is broken, or the scenario did not occur; see the report");
     Ok(())

@@ -1,5 +1,6 @@
 //! `sinbrook testnet`: networks of real node processes.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -12,6 +13,7 @@ use sinbrook_testnet::run::{RunOptions, run_workload};
 
 use crate::action::block_on;
 use crate::suite;
+use crate::terminal::Stdout;
 
 /// The subcommands of `sinbrook testnet`.
 #[derive(Subcommand)]
@@ -70,13 +72,17 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             workload.write(&output_directory)?;
             let Workload { firms, trustlines, invoices, faults, .. } = &workload;
             let (firms, trustlines, invoices, faults) = (firms.len(), trustlines.len(), invoices.len(), faults.len());
-            println!("Wrote {firms} firms, {trustlines} trustlines, {invoices} invoices and {faults} faults.");
+            writeln!(Stdout, "Wrote {firms} firms, {trustlines} trustlines, {invoices} invoices and {faults} faults.")?;
         }
         Command::Up { workload, network, clearing } => {
             let node_count = block_on(start_network(&workload, &network, clearing))?;
-            println!("Started {node_count} nodes, listed in {}.", network.directory.join("nodes.csv").display());
+            writeln!(
+                Stdout,
+                "Started {node_count} nodes, listed in {}.",
+                network.directory.join("nodes.csv").display()
+            )?;
         }
-        Command::Down { directory } => println!("Stopped {} nodes.", stop_network(&directory)?),
+        Command::Down { directory } => writeln!(Stdout, "Stopped {} nodes.", stop_network(&directory)?)?,
         Command::Run { workload, network, report, options } => {
             run_network(&workload, &network, report.as_deref(), &options)?
         }
@@ -99,7 +105,7 @@ fn run_network(
     drop(outcome.network);
     if let Some(report) = outcome.report {
         let result = report_path.map(|path| report.write(path));
-        print!("{report}");
+        write!(Stdout, "{report}")?;
         result.transpose()?;
     }
     ensure!(outcome.is_success, "the run failed a check; see the report");

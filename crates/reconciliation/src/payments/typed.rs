@@ -319,7 +319,10 @@ impl Account<'_> {
                 Ok((record.document, record.sequence))
             }
             _ if !self.view.has_caught_up => Err(PaymentError::CatchingUp),
-            _ => Err(PaymentError::Invalid(format!("the peer has announced no payment {number:?} on this trustline"))),
+            _ => Err(PaymentError::Invalid(format!(
+                "the peer has announced no payment {number:?} on this trustline; record an unannounced one without \
+                 `announcement`, or with `--unannounced`"
+            ))),
         }
     }
 

@@ -11,6 +11,7 @@ use sinbrook_reports::exports::ExportSummary;
 use super::Arguments;
 use crate::action::ask_confirmation;
 use crate::listing::print_table;
+use crate::terminal::Stdout;
 
 const COLLECTION_QUESTION: &str = "Whose invoices are factored or collected by direct debit? Set-offs with them are \
                                    switched off. Answer none, all, or names separated by commas";
@@ -83,7 +84,7 @@ pub(super) fn print_summary(value: &Value) -> io::Result<()> {
     if let Some(accounts) = value["accounts"].as_array().filter(|accounts| !accounts.is_empty()) {
         let columns = ["peer_name", "old_balance", "new_balance", "payable_amount", "state", "error/message"];
         let has_value = |column: &&str| accounts.iter().any(|account| account.pointer(&format!("/{column}")).is_some());
-        writeln!(io::stdout(), "\nBalances:")?;
+        writeln!(Stdout, "\nBalances:")?;
         print_table(accounts, &Vec::from_iter(columns.into_iter().filter(has_value)))?;
     }
     let attestation = summary.attestation.iter().map(|Attestation { posted_through, set_off_export, is_proposal }| {
@@ -102,5 +103,5 @@ pub(super) fn print_summary(value: &Value) -> io::Result<()> {
     });
     let concerns = summary.concerns.iter().map(|concern| format!("Check: {concern}"));
     let mut lines = attestation.chain(concerns).chain(collection);
-    lines.try_for_each(|line| writeln!(io::stdout(), "\n{}", line.replace(char::is_control, " ")))
+    lines.try_for_each(|line| writeln!(Stdout, "\n{}", line.replace(char::is_control, " ")))
 }

@@ -37,7 +37,8 @@ fn announced_payment_is_held_until_it_is_confirmed() {
     let firms @ Firms { mill, bakery, .. } = &Firms::launch();
     bakery.run_json(&["announce-payment", "Mill", "T1", "--invoice", "B"]);
     assert_eq!(firms.get_debt_and_hold(), ["150.00", "50.00"]);
-    assert!(mill.run_failing(&["confirm-payment", "Bakery", "T9"]).contains("announced no payment \"T9\""));
+    let message = mill.run_failing(&["confirm-payment", "Bakery", "T9"]);
+    assert!(message.contains("announced no payment \"T9\"") && message.contains("--unannounced"), "{message}");
 
     for _repeat in 0..2 {
         mill.run_json(&["confirm-payment", "Bakery", "T1"]);

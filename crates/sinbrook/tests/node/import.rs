@@ -11,7 +11,7 @@ use sinbrook_reconciliation::import::ImportReport;
 use sinbrook_reports::entries::EntryContent;
 use sinbrook_store::local_settings::Invitation;
 
-use crate::support::{TestNode, build_command, get_error, open_trustline, wait_for_agreement};
+use crate::support::{TestNode, build_command, format_day, get_error, open_trustline, wait_for_agreement};
 
 /// Returns whether the command succeeded, and the error code or else the state of each item.
 pub fn run_import(mut command: Command, text: &str) -> (bool, Vec<String>) {
@@ -42,6 +42,34 @@ fn prints_a_very_long_cell_without_widening_the_other_rows() {
     let output = build_command(&["import", "--dry-run"]).arg(file.path()).output().unwrap();
     let text = String::from_utf8(output.stdout).unwrap();
     assert!(output.status.success() && text.contains(&name) && text.len() < 71_000);
+}
+
+#[test]
+fn closed_pipe_changes_no_exit_status() {
+    let directory = tempfile::tempdir().unwrap();
+    let init = ["init", "--name", "Mill", "--currency", "EUR", "--no-listen", "--data-directory", "mill"];
+    for (arguments, expected_code) in [(&init[..], 0), (&["openapi"], 0), (&["import", "--dry-run", "missing.csv"], 1)]
+    {
+        let (_, writer) = std::io::pipe().unwrap();
+        let mut command = build_command(arguments);
+        command.current_dir(&directory).stdout(writer.try_clone().unwrap()).stderr(writer);
+        assert_eq!(command.status().unwrap().code(), Some(expected_code), "{arguments:?}");
+    }
+}
+
+#[test]
+fn preview_names_its_error_column_and_no_list_of_transfers() {
+    let [bakery, mill] = ["Bakery", "Mill"].map(TestNode::launch);
+    let (_, file) = (open_trustline(&bakery, &mill), tempfile::NamedTempFile::new().unwrap());
+    let run_preview = |command: &str, text: &str| {
+        std::fs::write(&file, text).unwrap();
+        let output = bakery.build_command(&[command, "--dry-run"]).arg(file.path()).output().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    let text = run_preview("import", "counterparty,number,amount\nFarm,1,5");
+    assert!(text.lines().next().unwrap().ends_with("ERROR"), "{text}");
+    let text = run_preview("bank-statement", &format!("date,payer,amount,reference\n{},Mill,5,rent", format_day(0)));
+    assert!(text.contains("1 unmatched; nothing was posted") && !text.contains("`sinbrook transfers` lists"), "{text}");
 }
 
 #[test]
