@@ -61,6 +61,7 @@ async fn list_due_bills(State(service): ServiceState, Query(query): Query<DueQue
 /// file. A bill that an earlier run pays is left out, so after an error, list the runs and repeat the request.
 #[utoipa::path(post, path = "/v1/payment-runs", tag = "payments", request_body = RunRequest, responses(
     (status = 200, body = RunResult),
+    (status = 409, description = "The run with this `request_id` is incomplete", body = ErrorBody),
     (status = 503, description = "The node was restored, and that is not confirmed", body = ErrorBody)))]
 async fn create_payment_run(State(service): ServiceState, Json(request): Json<RunRequest>) -> JsonResult<RunResult> {
     Ok(Json(service.create_payment_run(request).await?))

@@ -47,7 +47,7 @@ pub struct RunRequest {
     pub execution_date: Option<Date>,
     /// Pays only these suppliers. With the amounts of a preview, an invoice that arrives later cannot raise a payment.
     pub suppliers: Option<Vec<SelectedSupplier>>,
-    /// A unique text of up to 200 bytes. A repeat with it returns the same run.
+    /// A unique text of up to 200 bytes. A repeat with it returns the same run, or 409 while that is incomplete.
     pub request_id: Option<String>,
 }
 
@@ -124,9 +124,20 @@ impl Service {
         let _guard = self.start_plan().await;
         self.finish_interrupted_runs().await?;
         let runs = self.read_runs().await?;
-        let is_repeated = |run: &&RunRecord| run.summary.payment_count > 0 && run.request_id == request.request_id;
-        if let Some(run) = request.request_id.as_ref().and_then(|_| runs.iter().find(is_repeated)) {
-            return Ok(RunResult { run: Some(run.summary.clone()), suppliers: Vec::new() });
+        for RunRecord { summary, .. } in
+            runs.iter().filter(|run| run.request_id.is_some() && run.request_id == request.request_id)
+        {
+            if summary.state == RunState::Incomplete {
+                let message = format!(
+                    "payment run {} with this request_id was interrupted; repeat the request once its suppliers are \
+                     online, or cancel that run if your bank has not got a file",
+                    summary.id
+                );
+                return Err(ServiceError::new(ErrorCode::Conflict, message));
+            }
+            if summary.payment_count > 0 {
+                return Ok(RunResult { run: Some(summary.clone()), suppliers: Vec::new() });
+            }
         }
         let mut run = self.build_run(&request).await?;
         let list_amounts =
@@ -181,8 +192,8 @@ impl Service {
         Ok(RunRecord { summary, request_id: request.request_id.clone(), targets: Vec::new() })
     }
 
-    /// Gives each incomplete run the file of its saved announcements, once the logs show that it has no others. A
-    /// restored node leaves that to the owner. The caller has started a plan.
+    /// Gives each incomplete run the file of its saved announcements, once the logs show that it has no others. The
+    /// owner decides if the node was restored, or if a bill is no longer payable. The caller has started a plan.
     async fn finish_interrupted_runs(self: &Arc<Self>) -> Result<(), ServiceError> {
         for mut run in self.read_runs().await?.into_iter().filter(|run| run.summary.state == RunState::Incomplete) {
             for _ in 0..MAX_IDLE_ROUNDS {
@@ -193,8 +204,10 @@ impl Service {
                     move |node: &Node| has_any_hold(node, &references).filter(|_| !is_restored_since(node, created_at));
                 let Some(has_hold) = self.engine.read_uncommitted(check_logs).await else { break };
                 if !has_hold {
-                    self.release_announcements(unsaved).await?;
-                    self.save_file(&mut run, &transfers).await;
+                    if self.are_payable(&run, &transfers).await? {
+                        self.release_announcements(unsaved).await?;
+                        self.save_file(&mut run, &transfers).await;
+                    }
                     break;
                 }
                 // The outbox has sent an announcement that is not saved yet.
@@ -202,6 +215,23 @@ impl Service {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether a new run would pay all that `transfers` do, if `run` had announced nothing.
+    async fn are_payable(&self, run: &RunRecord, transfers: &[BankTransfer]) -> Result<bool, ServiceError> {
+        let released = group_references(run.split_references(transfers).0);
+        let ids = Some(released.keys().copied().collect());
+        let selection = RunSelection { due_by: run.summary.due_by, released, ..RunSelection::default() };
+        let mut amounts = BTreeMap::<_, Amount>::new();
+        for SupplierPlan { account, plan, .. } in self.plan_suppliers(selection, ids).await? {
+            amounts.extend(plan.bills.into_iter().map(|bill| ((account.peer.trustline_id, bill.number), bill.amount)));
+        }
+        for BankTransfer { peer, invoices, .. } in transfers {
+            for invoice in invoices {
+                *amounts.entry((peer.trustline_id, invoice.number.clone())).or_default() -= invoice.amount;
+            }
+        }
+        Ok(amounts.into_values().all(|amount| amount >= Amount::ZERO))
     }
 
     /// Returns a page of the runs, newest first.

@@ -50,8 +50,12 @@ fn add_bills(bakery: TestNode, mill: TestNode) -> (TestNode, TestNode, Trustline
     (bakery, mill, id)
 }
 
+fn build_request() -> Value {
+    json!({"due_by": format_day(0)})
+}
+
 fn post_run(payer: &TestNode) -> Result<RunResult, ClientError> {
-    payer.client.post("/v1/payment-runs", &json!({"due_by": format_day(0)}))
+    payer.client.post("/v1/payment-runs", &build_request())
 }
 
 /// Returns the total of the file, and the causes of what is left out.
@@ -266,11 +270,11 @@ fn lost_or_old_disk_pays_no_bill_again() {
     }
 }
 
-/// Stops `supplier`, and kills `payer` while its run waits for that announcement, once `has_started`.
-fn interrupt_run(payer: &mut TestNode, supplier: &TestNode, has_started: impl Fn(&TestNode) -> bool) {
+/// Stops `supplier`, and kills `payer` while its run of `request` waits for that announcement, once `has_started`.
+fn interrupt_run(payer: &mut TestNode, supplier: &TestNode, request: &Value, has_started: impl Fn(&TestNode) -> bool) {
     supplier.send_signal(Signal::STOP);
     std::thread::scope(|scope| {
-        scope.spawn(|| post_run(payer).ok());
+        scope.spawn(|| payer.client.post::<Value>("/v1/payment-runs", request).ok());
         wait_until("the run has started", || has_started(payer));
         payer.send_signal(Signal::KILL);
     });
@@ -300,7 +304,7 @@ fn finishes_an_interrupted_run_once_its_suppliers_have_answered() {
         farm.post_invoice(farm_id, "F-1", "9").unwrap();
         wait_for_agreement(bakery, &farm, farm_id);
         wait_for_holders(bakery, holder_count);
-        interrupt_run(bakery, &farm, |_| mill.get_trustline(*id).unwrap().peer.held > Amount::ZERO);
+        interrupt_run(bakery, &farm, &build_request(), |_| mill.get_trustline(*id).unwrap().peer.held > Amount::ZERO);
         farm.stop(Signal::KILL);
         bakery.start();
         wait_for_agreement(bakery, mill, *id);
@@ -344,7 +348,7 @@ fn old_disk_does_not_resume_a_run_whose_file_it_has_lost() {
     wait_for_holders(&bakery, 1);
     bakery.stop(Signal::TERM);
     let (bakery, mill, id) = &mut launch_firms(bakery);
-    interrupt_run(bakery, mill, has_queued_announcement);
+    interrupt_run(bakery, mill, &build_request(), has_queued_announcement);
     let old_files = read_files(bakery);
     mill.send_signal(Signal::CONT);
     bakery.start();
@@ -443,4 +447,67 @@ fn concurrent_runs_among_lifts_pay_exactly_what_is_not_set_off() {
     }
     wait_for_agreement(bakery, mill, *mill_id);
     assert_eq!(get_set_off(), (Amount(51_700) - paid_amounts.into_values().sum(), Amount::ZERO));
+}
+
+/// Kills the bakery during `request`, once the mill has its announcement and a farm has not. Returns that stopped farm.
+fn interrupt_run_of_two_suppliers(
+    bakery: &mut TestNode,
+    mill: &TestNode,
+    id: TrustlineId,
+    request: &Value,
+) -> TestNode {
+    let mut farm = TestNode::launch("Farm");
+    let farm_id = add_supplier(bakery, &farm);
+    farm.post_invoice(farm_id, "F-1", "9").unwrap();
+    wait_for_agreement(bakery, &farm, farm_id);
+    interrupt_run(bakery, &farm, request, |_| mill.get_trustline(id).unwrap().peer.held > Amount::ZERO);
+    farm.stop(Signal::KILL);
+    bakery.start();
+    wait_for_agreement(bakery, mill, id);
+    farm
+}
+
+fn restart_supplier(payer: &TestNode, supplier: &mut TestNode) {
+    supplier.start();
+    let id = serde_json::from_value(list_field(supplier, "/v1/trustlines", "id")[0].clone()).unwrap();
+    wait_for_agreement(payer, supplier, id);
+}
+
+#[test]
+fn repeated_request_id_starts_no_second_run_beside_an_interrupted_one() {
+    let (bakery, mill, id) = &mut launch_firms(TestNode::create("Bakery"));
+    let request = json!({"due_by": format_day(0), "request_id": "friday"});
+    let mut farm = interrupt_run_of_two_suppliers(bakery, mill, *id, &request);
+    mill.run_json(&["invoice", "Bakery", "M-4", "1", "--due-date", &format_day(0)]);
+    wait_for_agreement(bakery, mill, *id);
+    assert_eq!(get_error(bakery.client.post::<Value>("/v1/payment-runs", &request)), (409, "conflict".into()));
+    restart_supplier(bakery, &mut farm);
+    let run = bakery.client.post::<RunResult>("/v1/payment-runs", &request).unwrap().run.unwrap();
+    assert_eq!(Vec::from_iter(list_ready_runs(bakery).into_iter().map(|run| run.summary.id)), [run.id]);
+}
+
+#[test]
+fn interrupted_run_gets_no_file_for_a_bill_that_is_paid_or_excluded_since() {
+    for is_paid in [true, false] {
+        let (bakery, mill, id) = &mut launch_firms(TestNode::create("Bakery"));
+        let mut farm = interrupt_run_of_two_suppliers(bakery, mill, *id, &build_request());
+        let run_id = list_field(bakery, "/v1/payment-runs", "id")[0].as_str().unwrap().to_owned();
+        if is_paid {
+            let (path, today) = (get_path(bakery, "statement.csv"), format_day(0));
+            fs::write(&path, format!("booking_date,reference,amount,counterparty\n{today},M-1,-100.00,Mill\n"))
+                .unwrap();
+            bakery.run_json(&["bank-statement", &path]);
+        } else {
+            mill.run_json(&["exclude", "Bakery", "M-1"]);
+        }
+        wait_for_agreement(bakery, mill, *id);
+        restart_supplier(bakery, &mut farm);
+        post_run(bakery).unwrap();
+        assert_eq!(get_error(read_file(bakery, &run_id)), (409, "conflict".into()), "is_paid is {is_paid}");
+        bakery.run_json(&["cancel-payment", &run_id, "--yes"]);
+        wait_for_agreement(bakery, mill, *id);
+        post_run(bakery).unwrap();
+        let paid_amounts = check_files(bakery);
+        assert_eq!((paid_amounts.get("M-1"), paid_amounts["M-2"]), (None, Amount(5_000)));
+    }
 }
