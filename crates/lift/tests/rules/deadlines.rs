@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use sinbrook_ledger::Outcome;
+use sinbrook_lift::Signal;
 
 use crate::fixture::*;
 
@@ -158,4 +159,24 @@ fn waiting_lift_wakes_once_an_hour_sends_nothing_and_warns_four_days_ahead() {
         assert_eq!((status.link, status.awaited_link, status.amount, status.age), (DOWNSTREAM, UPSTREAM, AMOUNT, age));
         assert_eq!((status.time_to_deadline, status.is_deadline_near), (Some(DEADLINE - age), is_deadline_near));
     }
+}
+
+/// The node restarts for a minute, commits, and then stays connected. Only its upstream neighbour is away for the week.
+#[test]
+fn backdated_downstream_reservation_does_not_undo_a_timely_commit() {
+    let keeps_commits = [Duration::ZERO, 8 * DAY].map(|booking_lag| {
+        let mut node = Fixture::start_lift(LAST);
+        node.reservations.get_mut(&DOWNSTREAM).unwrap().booked_at = node.now - booking_lag;
+        node.restart_node(MINUTE);
+        node.connect_links(&[DOWNSTREAM, OTHER]);
+        node.receive_signal(DOWNSTREAM, node.build_commit());
+        node.run_for(8 * DAY);
+        node.sync_link(UPSTREAM);
+        node.receive_signal(UPSTREAM, Signal::Cancel);
+        node.participant.handle_caught_up(node.now, UPSTREAM);
+        node.advance_participant();
+        node.run_for(10 * SECOND);
+        node.signals[&UPSTREAM].get_secret().is_some()
+    });
+    assert_eq!(keeps_commits, [true; 2], "the node has given up its upstream commit");
 }
