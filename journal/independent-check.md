@@ -61,6 +61,31 @@ its transfer can put a part of a provisional amount on account, although enough 
 Not covered: dishonest nodes, outages of a week, two running copies, relays, invitations, the Tryton and Xero connectors, and the 10 s bound of unlocking. A separate run sent 60,000 invoices and two catch-ups
 from empty disks through cut, delayed, fragmented, truncated and corrupted TLS connections, and both logs were equal.
 
+### The last changes
+
+Another model, which wrote none of them, read the last changes before the release and ran directed cases for about 20 minutes.
+
+| Change | Finding | Reproduced on | Result |
+|---|---|---|---|
+| `6bf7744e`, interrupted runs | The run got its file although the owner had paid a bill by hand and imported that debit, or the supplier had excluded it | Real nodes | Fixed: it gets a file only if a new plan pays as much of each bill |
+| The same | A repeat with its `request_id` started a second run, so a `max_amount` of 60 paid 120 | Real nodes | Fixed: 409 while the run is incomplete |
+| The same | After a credit note on one of its bills, the run stays incomplete until it is cancelled | Real nodes | The manual says so |
+| `a4a1be55`, overdue commits | A downstream neighbour that backdated its reservation made a timely commit overdue, so a firm that had only restarted lost the amount | The rules' fixture | Reverted in `5112b008`. `backdated_downstream_reservation_` guards it |
+| The Xero connector | A late request can book a line twice | Real nodes and the fake | Open: [9301](bugs/9301.md) |
+| The same | A bank receipt whose reference starts with that of a set-off stops the connector with an error. Its invoice stays clearable meanwhile | Real nodes and the fake | Unchanged. A filter by account would book old set-offs again after a change of the clearing account |
+| `5bc5c3d2`, ledger version 10 | None. Of 58,400 random scripts of up to 6 steps, with repeats, 22 left more clearable than version 9, directly or after an upgrade. All had a statement and payables, and none left more of the invoice than its reports do | The ledger | |
+| `6fc68ff7`, unlocked debt | None | Only read | |
+
+A preview, which a read-only login may request, still finishes an interrupted run, and that run keeps its old execution date.
+
+Two checks had been relaxed:
+
+- **The upgrade may raise the clearable amount by the opposite holds.** That hides no fault. 0.4.0 deducted a debtor's own holds from the net debt, and 0.5.0 deducts them
+  from its invoices, so the right rise is the lower of the two sides' holds. The net debt bounds it by the own holds, and the check by the opposite ones. A separate check requires that each invoice keeps its held part.
+- **Set-offs on account.** The sums of each account are still checked. That one goes on account beside open invoices is the product's lesser finding above, and the check no longer reports it. The skipped balances
+  are a gap in coverage: the layout `xero` has no column for the account, and the harness skips a two-way trustline for good after its first such row. One directed case through the Xero connector,
+  with a set-off on account and later invoices in both directions, had the exact balance on each of 15 days.
+
 ## Release 0.3.0
 
 ### Promises and method

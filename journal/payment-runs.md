@@ -14,7 +14,7 @@ The options were compared by reasoning and by the tests of `payment_runs.rs`. On
 | An open lift | Wait up to a second, and then pay what it leaves whether it commits or aborts | Paying at once often takes two transfers. Waiting for its end can take a week |
 | A bill that is paid in part | It is the last of its announcement, so a second one gets a transfer of its own | An announcement fills its invoices in order, so it would hold the wrong parts, and the next run would pay the last invoice again |
 | Where the file is kept | Its transfers are settings, 50 in a record, so the holders have them before the answer | `LocalSettings` is cloned by each change. The logs alone do not say which announcements were in a file, nor to which account |
-| An interrupted run | The next preview or run gives it the file of its saved announcements, unless the node was restored since ([7655](bugs/7655.md)) | Releasing them and taking its id was built first. It paid bills twice after a rollback that no holder showed |
+| An interrupted run | The next preview or run gives it the file of its saved announcements, unless the node was restored since ([7655](bugs/7655.md)), or a new plan would pay less of one of its bills | Releasing them and taking its id was built first. It paid bills twice after a rollback that no holder showed |
 | A repeat after the file exists | It writes nothing and names the run. `--output` must be new | Writing the file again makes a script send it twice. A mark "fetched" is lost with an old disk |
 | The file after a cancellation | It is refused | Unchanged, it pays released bills. Shortened, it has the id of another content |
 | Bank details | An entry without state, found by its number's prefix | A field of `Party` changes every stored record, and the memory of each trustline |

@@ -390,3 +390,24 @@ def test_books_a_set_off_on_account_and_moves_it_to_a_later_invoice(pair: Pair) 
     expected = {"F-2": Decimal(200)}
     assert books.list_open_amounts("ACCPAY", "Farm") == pair.mill.list_open_amounts(farm, "payable") == expected
     assert sorted(item["RemainingCredit"] for item in books.records["Overpayments"]) == [0, 300]
+
+
+@pytest.mark.xfail(reason="bug 9301", raises=AssertionError, strict=True)
+def test_books_once_although_a_bill_precedes_its_late_overpayment(pair: Pair, monkeypatch: pytest.MonkeyPatch) -> None:
+    xero, requests = pair.xero, list[tuple[str, list[str], bytes]]()
+
+    def hold_request(key: str, parts: list[str], body: bytes) -> None:
+        requests.append((key, parts, body))
+        raise HttpError(504, {})
+
+    def execute_request() -> None:
+        xero.create_once(*requests[0])
+
+    pair.set_off_bill("B-1", "300", is_entered=False)
+    with monkeypatch.context() as patch:
+        patch.setattr(xero, "create_once", hold_request)
+        pair.mill.run_connector()
+    pair.add_document("ACCPAY", "B-1", 300)
+    pair.run_with_hook("PUT", execute_request, is_before=True)
+    xero.advance_clock(KEY_LIFETIME_SECONDS)
+    pair.check_books()
