@@ -105,3 +105,15 @@ neither figure settles its target. The run took 30 CPU minutes and 9.9 GB.
 
 Small loops have no longest wait ([bug 6301](bugs/6301.md)). Among 200 busy firms an invoice costs 4.1 hops, where the test's bound was 4.0 and is now 4.5.
 With binding limits, 0.1 to 4.0% of one batch stays held (mean 1.0), where each of the same 12 seeds was under 2%.
+
+## Silence after a backlog
+
+Three of the 18 backlogs of `testnet suite --firms 20000 --seed 9502`, at b8b4ef77. All promises held. The other shapes, and 40,000 firms, were not run to their end.
+
+| Workload | To 90% (s) | To 99% (s) | Score | Silent after (s) |
+|---|---|---|---|---|
+| `hubs` | 5.0 | 9.8 | 99.83 | 192 |
+| `tiers` | 5.2 | 11.6 | 99.69 | 191 |
+| `uniform` | 5.5 | 10.3 | 99.75 | 231 |
+
+`hubs` and `uniform` send about a third of their messages after 121 s, which gains them 0.15 and 0.06 points.

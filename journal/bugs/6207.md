@@ -13,7 +13,7 @@
 
 Later runs of 1,000 to 2,000 fresh seeds of each set, 58,500 in all, found [7704](7704.md) and [7705](7705.md). The 32,000 after those fixes pass.
 
-Seeds from 21,000,000 of all eleven sets, 500 at a time and on several builds, found one more. With lost directories past the deadlines, seed 21,012,117 failed at
+Seeds from 21,000,000 found one more among 6,000 of each of the eleven sets: 2,000 at 9f61b21f, 3,000 on builds with overdue commits, and 1,000 at 5112b008. With lost directories past the deadlines, seed 21,012,117 failed at
 b8b4ef77: a node with an old disk and a clock four years behind refused an entry of its catch-up as booked in the future. Its clock was right 70 ms later, and the trustline then
 synced. The check at rest still found that violation recorded. Why it was neither cleared nor excused is not traced, and no amount was wrong. The seed takes another course at 5112b008.
 
