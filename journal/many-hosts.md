@@ -79,3 +79,36 @@ Ten machines rehearse both first, because a mistake in the timing has already co
 - The cause is the batches. The links return over 40 s, each group starts a batch, and the period doubles as it does in trade. The last links then wait until
   the network counts as idle. The simulator's nodes return at one moment, so it reaches 99% within 5 s of their return.
 - I left that as it is. In trade, a returning firm's debt waits for the next admission anyway, and without the doubling one flapping link would make every node plan each second.
+
+### The runs
+
+Commit 9b0f8ae7 with thin LTO, a 20 ms round trip, `hubs --amounts-by-size --backlog-per-firm 8`, and one run each on a fresh seed. That build also had a rule for lifts that
+are a week old, which was [removed](split-attribution.md) afterwards. At most 500 machines were available, so the second question ran on 500 with two cores instead of 1,000 with one.
+Four of them had four cores. That is the same number of cores, but ten machines are 2% of the firms instead of 1%.
+
+| | A backlog | The largest hub is killed | Ten machines lose power |
+|---|---|---|---|
+| Processes; machines; seed | 40,000; 100; 4801 | The same, with 150 invoices a second for 70 s | 200,000; 500; 2202 |
+| The fault | None | At 20 s, for 10 s | At 20 to 26 s, with 18 to 30% cancelled |
+| **To 90%** | **31.5 s** (target 25) | 79% of the day's optimum at 70 s | **160.5 s** (target 90), and 80% at 90 s |
+| Promises | P1 to P5 | P1 to P4; it ended before P5 was due | **P1 to P5** |
+| Lifts: committed (mean hops), aborted, split | 26,167 (9.0), 660, 0 | 45,234 (10.2), 366, 0 | 164,349 (24.9), 2,845, 0 |
+| Messages per trustline until 90% | 23.0 | 56 in all | 97.5 |
+| Planning: half of the machines, 90%, the last (s) | 29, 29, 33 | 66, 67, 69 | 161, 163, 174 |
+| Walks | 33, 33, 34 | 65, 68, 73 | 164, 166, 174 |
+| Lifts | 26, 28, 28 | 44, 60, 71 | 109, 119, 135 |
+| Cores (%): user code; kernel and interrupts; idle; disk; hypervisor | 12; 34; 37; 3; 14 | 14; 36; 35; 2; 12 | 14; 37; 35; 2; 13 |
+| The oldest reservation (s) | 6.6 | 31 | 120 |
+| Connecting (s) | 86 | 70 | 226 |
+
+**The killed hub.** All 10,500 invoices were saved, and 43 took over 10 s. On the other trustlines the median was 33 ms and **the p99 432 ms, which misses 100 ms.** The kill is not
+the main cause: in each of the 20 seconds before it, the p99 was already 135 to 811 ms. The first plan of a whole backlog saturates these machines, and an earlier run without a fault had 238 ms.
+Steady trade without a backlog was not run at this size. Some seconds had invoices of 1 to 8 s until 35 s after the hub's restart.
+
+**The power loss.** The ten machines restarted within 8 s, needed 48 to 108 s to start their 400 nodes, and were synced after 109 to 118 s. One more machine was slow throughout, and counts
+as having had an outage. Clearing never stopped, but gained only 4 points from 96 to 131 s.
+
+- The bound is the planner. It sent 50 of the run's 109 messages per trustline, and 38 of those were levels, against 6.8 in the backlog without a fault.
+  I did not separate how much of that the fault caused and how much the size: no run of this size without a fault was made.
+- The network carried up to 1.8 million messages a second, and 0.9 million on average. At the peak rate, the 146 million messages until 90% would take 80 s, so
+  90 s needs fewer messages, and not only less waiting.
