@@ -56,7 +56,7 @@ Nothing was checked on the live service. The filter on `Reference` is not an opt
 | A reading before each write | It misses a request that is still under way |
 | Drafts, as in Tryton | Payments have none |
 | A key from the request's body | A retry after a partial success has another body, and so runs beside the first request |
-| A reading of at most 3 minutes, and a key from the notice's number | Chosen. An earlier request either still has its key, or has had 3 minutes to become visible. A retry with other content waits for the key's expiry |
+| A reading of at most 3 minutes, and a key from the notice's number | Chosen. An earlier request either still has its key, or has had 3 minutes to become visible. A retry with other content waits for the key's expiry. [9301](bugs/9301.md) has the keys of a notice with two requests |
 
 If Xero takes over 3 minutes to execute a request, a duplicate is possible. The comparison with the notice then stops the connector.
 

@@ -392,8 +392,13 @@ def test_books_a_set_off_on_account_and_moves_it_to_a_later_invoice(pair: Pair) 
     assert sorted(item["RemainingCredit"] for item in books.records["Overpayments"]) == [0, 300]
 
 
-@pytest.mark.xfail(reason="bug 9301", raises=AssertionError, strict=True)
-def test_books_once_although_a_bill_precedes_its_late_overpayment(pair: Pair, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize(
+    "is_partly_booked",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason="bug 9301", raises=AssertionError, strict=True))],
+)
+def test_books_once_although_a_bill_precedes_its_late_overpayment(
+    pair: Pair, monkeypatch: pytest.MonkeyPatch, is_partly_booked: bool
+) -> None:
     xero, requests = pair.xero, list[tuple[str, list[str], bytes]]()
 
     def hold_request(key: str, parts: list[str], body: bytes) -> None:
@@ -403,7 +408,14 @@ def test_books_once_although_a_bill_precedes_its_late_overpayment(pair: Pair, mo
     def execute_request() -> None:
         xero.create_once(*requests[0])
 
+    if is_partly_booked:
+        pair.bakery.run_command("invoice", "Mill", "B-0", "20")
     pair.set_off_bill("B-1", "300", is_entered=False)
+    if is_partly_booked:
+        xero.max_created_count = 1
+        pair.mill.run_connector()
+        xero.max_created_count = None
+        xero.advance_clock(KEY_LIFETIME_SECONDS)
     with monkeypatch.context() as patch:
         patch.setattr(xero, "create_once", hold_request)
         pair.mill.run_connector()

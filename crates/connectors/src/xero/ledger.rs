@@ -75,6 +75,14 @@ impl Ledger {
         self.payments.iter().filter_map(|item| Some((&item.id, item.convert_to_line()?))).chain(overpayments)
     }
 
+    /// Returns the reference of each line of a set-off, with the resource at which its record was created.
+    pub fn list_booked_resources(&self) -> impl Iterator<Item = (String, &'static str)> {
+        let payments =
+            self.payments.iter().filter_map(Payment::convert_to_line).map(|line| (line.reference, "Payments"));
+        let overpayments = self.overpayments.iter().filter_map(Document::convert_to_line);
+        payments.chain(overpayments.map(|line| (line.reference, "BankTransactions")))
+    }
+
     /// Returns the indexes of the open invoices by contact, account and number.
     pub fn index_open_invoices(&self) -> HashMap<(String, u8, String), Vec<usize>> {
         let mut indexes = HashMap::<_, Vec<_>>::new();

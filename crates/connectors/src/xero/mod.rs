@@ -87,6 +87,8 @@ struct Reading {
     invoice_indexes: HashMap<(String, u8, String), Vec<usize>>,
     /// The numbers of the notices that have gained a record since the bookings were planned.
     changed_notices: HashSet<String>,
+    /// Each reference with the resources that have its records.
+    booked_resources: HashSet<(String, &'static str)>,
     /// The contact, the amount and the date of each record that could be a set-off whose reference is lost.
     unmarked_records: Vec<(String, Amount, Option<Date>)>,
 }
@@ -170,6 +172,7 @@ impl Xero {
         Ok(Reading {
             unmarked_records: payments.chain(overpayments).collect(),
             changed_notices: new_lines.map(|(_, line)| get_notice_number(&line).into()).collect(),
+            booked_resources: ledger.list_booked_resources().collect(),
             invoice_indexes: ledger.index_open_invoices(),
             started_at,
             ledger,
@@ -273,9 +276,15 @@ impl Xero {
             requests.entry(resource).or_default().push(record);
         }
         let deadline = reading.started_at + MAX_READING_AGE;
-        requests
-            .iter()
-            .try_for_each(|(resource, records)| self.session.create_records(resource, records, key, deadline))
+        // A line can change its resource between two runs, so the first request of a reference has one key for both.
+        for (resource, records) in requests {
+            let reference = &booking.lines[0].reference;
+            let other_resource = if resource == "Payments" { "BankTransactions" } else { "Payments" };
+            let is_second = reading.booked_resources.contains(&(reference.clone(), other_resource));
+            self.session.create_records(resource, &records, &format!("{key} {is_second}"), deadline)?;
+            reading.booked_resources.insert((reference.clone(), resource));
+        }
+        Ok(())
     }
 
     /// Creates `allocation`. That settles the overpayment or the invoice, so Xero refuses a repeat.
@@ -287,7 +296,7 @@ impl Xero {
             "Date": self.select_date([overpayment.date, invoice.date])
         });
         let path = format!("Overpayments/{}/Allocations", overpayment.id);
-        self.session.create_records(&path, &[record], &invoice.id, Duration::MAX)
+        self.session.create_records(&path, &[record], &format!("{path} {}", invoice.id), Duration::MAX)
     }
 }
 
