@@ -64,4 +64,4 @@ A lift costs the engine 0.8 to 1.0 ms, for 17 to 25 frames each way. Of that, Ed
 and a third of the worker's samples were on the engine's own core. Workers from 4 items instead of 64 gave 1,084 and 1,250 lifts a second against 970 and 967.
 A `FRAMES_PER_WALK` of 4 and 2 gave 1,145 and 802 against 1,435, and twice the invoices' p99.
 
-The next step is to verify ahead without a join, while frames wait for their slice, and to sign on the storage thread during the sync. That would leave the engine 0.6 ms a lift.
+The next step is to verify ahead without a join, while frames wait for their slice, and to sign on the storage thread during the sync. That would leave the engine 0.6 ms a lift. [Verifying ahead](time-use.md#a-hub-that-verifies-ahead) has since gained 9%.

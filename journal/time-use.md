@@ -184,10 +184,90 @@ The report's own figure has only the nodes, but runs on for some seconds after t
 Starting and connecting takes 33 s against 23. With 400 nodes, a node makes 33 commits and sends 71 frames meanwhile, against 24 and 51, and uses 30% more CPU time. The new
 messages are those of the recovery record, and the profile has no other peak.
 
+## What the commits of 4,000 processes carry
+
+All runs here are `hubs --firms 4000 --backlog-per-firm 10 --seed 9401` until 99% on quiet VMs with 32 cores, **one run each**. The disks of those VMs pass 55,000 to 75,000 write
+requests a second, and equal runs differ by about 1 s. A temporary trace recorded what made each commit due. At 9f61b21f without LTO, in thousands:
+
+| The commit is due for | Set-up | Until 90% | Until 99% | It must be durable before |
+|---|---|---|---|---|
+| A `reserve` entry | | 91 | 173 | Its signed head leaves, or the next reservation is proposed |
+| A verdict | | 47 | 92 | The signal. See [commits.md](commits.md) |
+| Only `settle` entries | | 16 | 32 | Their signed head leaves, which nothing waits for |
+| A holder's segment; its owner's stamp or locator | 76; 34 | 11; 4 | 11; 4 | The answer; the segment |
+| The switch itself | | 4 | 4 | The answer |
+| A poll of the status | 4 | 4 | 8 | The answer |
+| Documents, the outbox and new trustlines | 112 | | | The answer |
+| All; lift hops | 227 | 178; 66 | 327; 122 | |
+
+So a hop takes 2.7 commits. Against 0.4.0, the switch adds 19,000 and the polls at most 8,000. I infer that the rest is sharing: few fast walks need about a tenth fewer hops, but keep fewer lifts open.
+With 2,000 simulated firms, commits rose from 130,000 to 162,000 as the disk's delay ended more walks, while the hops fell from 77,000 to 55,000 and the time to 90% stayed at 10.0 to 10.5 s.
+
+**A commit is three requests** on this ext4 without a journal: the block, the flush, and presumably the inode, whose modification time each write changes. About ten flushes merge.
+
+**The first 6 s were mostly lost.** The switch takes seven syncs a node: the ledger, the new `decisions.jsonl` and its directory, a stamp, and three holders. Syncs then took 39 ms.
+The pacer remembered that at 15% less for each sample, and its longest pause allowed two or three samples a second. So the disk was far from full between 2 and 6 s, when the score was 17%.
+
+| Change | Gain | Kept |
+|---|---|---|
+| `settle` entries wait for 20 write pauses, up to 1 s | Their commits fall from 33,000 to 10,000, but others take part of that. Simulated by itself: 10.5 → 9.5 s to 90%, and 164 → 125 s on a disk with 0.5 syncs a second for each firm | Yes |
+| Any fast sync cuts the remembered delay to 4 ms | 13% instead of 4% after 4 s, on a disturbed VM. But simulated invoices had a p99 of 137 and 70 ms instead of 90 and 35 | No |
+| Only a delay that was measured without an open lift is forgotten at once | That p99 stays at 87 and 34 ms. With the other kept rows, 23% after 4 s and 55% after 6 s. Not timed by itself | Yes |
+| `decisions.jsonl` exists from the start | One sync less. The switch's syncs took 7 to 21 ms instead of 39 to 58; no gain in time by itself | Yes |
+| On a busy disk, a changed setting waits up to 1 s for others | The set-up has 201,000 to 208,000 commits instead of 223,000 to 230,000 | Yes |
+| `holders.json` without a sync of its directory | Not measured by itself. A power loss could lose the first copy for good | No |
+| A poll waits for the paced write | Its own commits fall from 8,000 to 1,000, with no gain in time. Reads would wait for up to 1 s | No |
+| Shorter pauses at nodes with many lifts, longer ones elsewhere, and fewer ended walks | 11.2 s either way; 4% fewer commits for 6% more hops | No |
+| A fifth of the longest pause; a pause for a lone lift; a WAL of 256 KiB | None in runs that other changes or the VM's host disturbed | No |
+
+### The bounds
+
+Each row breaks a promise or a documented guarantee, and was built only to be measured. The last two have thin LTO and the kept changes, whose own run took 11.6 s, 18.7 s and 9.2 ms.
+
+| Without | To 90% (s) | To 99% (s) | CPU a trustline (ms) |
+|---|---|---|---|
+| Nothing (9f61b21f) | 12.6 | 20.7 | 9.5 |
+| The switch's copy and upload | 10.5 | 16.8 | 8.6 |
+| Those, and any sync of the lift log | 5.7 | 9.1 | 6.0 |
+| The inode's write: `sync_file_range`, and a flush through an unchanged file | 7.9 | 13.7 | 8.0 |
+| The sync of a commit verdict before its signal | 8.9 | 14.5 | 7.9 |
+
+**So 6 s needs a disk that costs nothing.** With this one, 66,000 hops at 2.5 commits and the switch's 28,000 syncs are 9 s at 21,000 a second. The fourth row relies on
+ext4's internals, and a file system with a journal should not write that inode anyway. The fifth is the next gain. It is unsafe at the initiator, at its neighbours and before a
+follower's consent, so a safe form gains less and needs a second signal on half of the edges. That was not built.
+
+### The result
+
+Release builds of 0.4.0 and 74aaa293, alternately, with the fresh seed 9601. P1 to P4 held in all. This VM's disk was the fastest, at 60,000 to 80,000 requests a second, which favours the newer build.
+
+| | 0.4.0 | 74aaa293 | Target |
+|---|---|---|---|
+| To 90% (s) | 13.1, 13.5, 12.5 | 9.8, 9.1, 10.3 | 6 |
+| To 99% (s) | 21.5, 23.1, 20.5 | 15.6, 16.0, 16.7 | |
+| CPU time per trustline until 99% (ms) | 13.6, 14.4, 13.8 | 7.7, 7.9, 8.1 | 8 |
+| Commits, in thousands | 278, 267, 258 | 345, 360, 343 | |
+| Starting and connecting (s) | 21.9, 17.8, 18.4 | 32.5, 23.9, 26.9 | |
+
+The first baseline, 711abf9, had 12% after 30 s in one run with seed 9401, with 529 committed and 37,832 aborted lifts. On that VM, 8d2329b4 reached 90% after 11.6 s.
+
+The set-up still has 85,000 commits of the recovery record, or 4 s of this disk. Each learned address must reach three holders within a second.
+
+### A hub that verifies ahead
+
+The engine used to verify a turn's signatures with its worker, and then handle the frames. Now the worker verifies from the last frame on, while the engine handles the first ones.
+`hub_benchmark` with 12,000 trustlines and 150 invoices a second, release builds on a quiet VM, alternately:
+
+| | Fork and join | Ahead |
+|---|---|---|
+| Lifts a second | 1,488, 1,382, 1,396 | 1,597, 1,567, 1,495 |
+| Invoice p99 (ms) | 55, 51, 68 | 59, 55, 47 |
+
+With 19,000 trustlines, 74aaa293 passes 1,377, 1,406 and 1,450 lifts a second, with a p99 of 61, 83 and 67 ms. It is synced 5.2 s after a kill, and has at most 254 MB.
+Signing on the storage thread was not built, and the effect on large batches of invoices was not measured.
+
 ## What stands in the way
 
-1. **On one machine, the shared disk.** The CPU time fell by a third and the time did not, because the commits rose by a third. A saturated disk passes 17,000 to 21,000 syncs a second,
-   so 336,000 take 16 to 20 s of the 26 s that a run clears. Why they rose is not traced: unpaced walks and the pacer's new measure are the candidates. 6 s needs fewer syncs.
+1. **On one machine, the shared disk.** Its syncs until 90% take 9 s, and the run takes 5.7 s [without them](#the-bounds).
 2. **On 100 machines, the messages.** The runs take 1.4 to 1.6 times their limit. Over half of the messages are the planner's and the switch's, and
    [no cheaper first plan](planner-cost.md) was found. Nothing is lifted in the first 8 s, and two thirds by 16 s.
 3. The slowest 1% of the invoices spend 202 of their 386 ms at the peer. The target for that percentile is 100 ms.
