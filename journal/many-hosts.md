@@ -103,7 +103,7 @@ Four of them had four cores. That is the same number of cores, but ten machines 
 
 **The killed hub.** All 10,500 invoices were saved, and 43 took over 10 s. On the other trustlines the median was 33 ms and **the p99 432 ms, which misses 100 ms.** The kill is not
 the main cause: in each of the 20 seconds before it, the p99 was already 135 to 811 ms. The first plan of a whole backlog saturates these machines, and an earlier run without a fault had 238 ms.
-Steady trade without a backlog was not run at this size. Some seconds had invoices of 1 to 8 s until 35 s after the hub's restart.
+Steady trade without a backlog was not run at this size. Some seconds had invoices of over 1 s until 35 s after the hub's restart.
 
 **The power loss.** The ten machines restarted within 8 s, needed 48 to 108 s to start their 400 nodes, and were synced after 109 to 118 s. One more machine was slow throughout, and counts
 as having had an outage. Clearing never stopped, but gained only 4 points from 96 to 131 s.
