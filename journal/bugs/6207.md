@@ -1,6 +1,6 @@
 # 6207: Fresh seeds of the campaign that fail
 
-- **Status:** six seeds were errors of the checks. The other four no longer fail, and are not explained.
+- **Status:** six seeds were errors of the checks. One is [9601](9601.md). The other three no longer fail, and are not explained.
 - **Found by:** 120,500 seeds from 4,000,000 and 5,000,000, of which 9 failed.
 
 | Set and seed | Failure | Cause |
@@ -15,6 +15,6 @@ Later runs of 1,000 to 2,000 fresh seeds of each set, 58,500 in all, found [7704
 
 Seeds from 21,000,000 found one more among 6,000 of each of the eleven sets: 2,000 at 9f61b21f, 3,000 on builds with overdue commits, and 1,000 at 5112b008. With lost directories past the deadlines, seed 21,012,117 failed at
 b8b4ef77: a node with an old disk and a clock four years behind refused an entry of its catch-up as booked in the future. Its clock was right 70 ms later, and the trustline then
-synced. The check at rest still found that violation recorded. Why it was neither cleared nor excused is not traced, and no amount was wrong. The seed takes another course at 5112b008.
+synced. That is [9601](9601.md). The node had cleared the violation; the simulator keeps the first one, and was right to report it. The seed takes another course at 5112b008.
 
 The three older seeds were not traced again, so their causes are still unknown.

@@ -10,7 +10,7 @@ use sinbrook_protocol::{Amount, Identity, LinkId, Node, Signer, Time};
 use sinbrook_simulator::simulator::{CrashKind, Direction, FaultKind, Options, Simulation, build_invoice};
 
 use crate::dishonest_logs::EmptyArchive;
-use crate::support::{DAY, DEBT, MINUTE, QUEUED, SAVED, SECOND, SimulationExt, add_loop, build_pair};
+use crate::support::{DAY, DEBT, MINUTE, QUEUED, Ring, SAVED, SECOND, SimulationExt, add_loop, build_pair};
 
 const LINK: LinkId = LinkId(0);
 
@@ -155,6 +155,29 @@ fn follower_that_proposes_after_idle_days_catches_up_while_its_clock_is_years_be
     simulation.start_fault(FaultKind::Crash(follower, CrashKind::PowerLoss), SECOND);
     simulation.run_for(2 * MINUTE);
     assert_eq!(simulation.post_document(follower, sequencer, build_invoice("2", Amount(1))), SAVED);
+}
+
+/// The sequencer sleeps through its unlock delay, and books the `unlock` entry before it closes the stale connection.
+#[test]
+#[should_panic(expected = "bug 9601")]
+fn follower_with_a_slow_clock_catches_up_on_the_unlock_of_a_sequencer_that_slept() {
+    let mut ring = Ring::start(7, Options::default());
+    ring.run_until_reserved(3);
+    let [follower, sequencer, failed_firm] = [1, 2, 4].map(|position| ring.get_firm(position));
+    let simulation = &mut ring.simulation;
+    assert_eq!(simulation.get_view(follower, sequencer).side, Side::Follower);
+    simulation.start_fault(FaultKind::Crash(failed_firm, CrashKind::Kill), 2 * DAY);
+    simulation.run_for(Duration::from_millis(6_500));
+    simulation.start_fault(FaultKind::Sleep(sequencer), 2 * DAY);
+    simulation.start_fault(FaultKind::Crash(follower, CrashKind::PowerLoss), 2 * DAY + MINUTE);
+    simulation.start_fault(FaultKind::WrongClock(follower, -((1500 * DAY).as_micros() as i64)), 2 * DAY + 4 * MINUTE);
+    simulation.run_for(2 * DAY + 3 * MINUTE);
+    let was_synced = simulation.get_view(follower, sequencer).is_synced;
+    simulation.run_for(2 * MINUTE);
+    for view in [simulation.get_view(follower, sequencer), simulation.get_view(sequencer, follower)] {
+        assert_eq!((view.is_synced, view.violation), (true, None));
+    }
+    assert!(was_synced, "bug 9601: the trustline syncs only after the follower's clock is corrected");
 }
 
 /// Starts run `run_index` of the firm with `key_byte`, which has one trustline with the firm with `peer_key_byte`.
