@@ -302,3 +302,22 @@ the batch after the last invoice lifted nothing for about 45 s, and the report's
 40,000 processes, seed 6102, and a batch after 130 s of trade. At 150 invoices a second the p99 of the whole run was 84 ms against 49 ms without clearing. From the
 batch's start, the median p99 of a second was 78 ms, and it planned for about 45 s. At 1,500 a second the p99 was 131 ms, and no lift had begun after 60 s of
 planning. Planning bounds a batch on shared hosts, however little debt it has. The run without clearing at that rate was cut off for lack of machine time.
+
+## Long locks between firms that had no fault
+
+`oldest_unfaulted_reservation_seconds` was 114 s among 200,000 processes when ten machines lost power, and 17 s among 40,000 when one hub was killed for 10 s.
+The first guess was the measure, but it does count every firm of a host with an outage as faulted. It takes the maximum over all loops, while the bound of 10 s is for one failure on up to 12 hops.
+
+In one simulated loop with default options, nodes lost power for 113 s:
+
+| Hops | Failed positions | Longest lock between other nodes |
+|---|---|---|
+| 12 | 8, before it forwards | 8.2 s |
+| 25 | 21, before it forwards | 24.5 s |
+| 68 | 61, before it forwards | 37.7 s |
+| 208 | 201, before it forwards | 74.1 s |
+| 12 | 3 and 8, before 8 forwards or after all edges are reserved | 113.3 and 113.4 s |
+
+One failure costs the reveal timeout plus the unlock delay. Between two failures, no node gets Cancel or the secret, so those edges wait for one of the two.
+The large run committed loops of up to 208 hops, and about 10% of loops of its lengths have two or more firms among a random 2%. Its machines were synced again after 109 to 118 s. The smaller run had loops of up to 68 hops.
+So these cases can account for both figures. The reports name no lift, and the two reservations themselves were not traced.

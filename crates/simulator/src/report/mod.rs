@@ -116,6 +116,7 @@ pub struct LiftReport {
     /// The longest time from a `reserve` entry to its `settle` entry.
     pub oldest_reservation_seconds: f64,
     /// The longest time to the `settle` or `unlock` entry on the trustlines with no faulted firm at either end, if it was measured.
+    /// It includes loops of over 12 hops and loops with several faulted firms, which have no bound of 10 s.
     pub oldest_unfaulted_reservation_seconds: Option<f64>,
     /// The number of times that a lift changed a firm's net position, including those that P3 allows.
     pub split_count: usize,

@@ -140,6 +140,37 @@ fn two_failures_that_end_within_a_week_split_nobody() {
 }
 
 #[test]
+fn long_loop_releases_the_other_edges_after_its_reveal_timeout_and_unlock_delay() {
+    for hop_count in [25, 68] {
+        let mut ring = Ring::start(hop_count, Options::default());
+        let schedule = ring.run_until_reserved(20);
+        ring.simulation.start_fault(FaultKind::Crash(ring.get_firm(21), CrashKind::PowerLoss), 2 * MINUTE);
+        ring.simulation.run_until(ring.start + schedule.get_reveal_timeout() + schedule.get_unlock_delay() + SECOND);
+        assert!((0..20).all(|edge| !ring.is_locked(edge)), "{hop_count} hops");
+        ring.simulation.assert_promises(&[]);
+    }
+}
+
+/// The nodes between the two cannot tell whether the initiator has revealed.
+#[test]
+fn edges_between_two_failed_nodes_stay_locked_until_one_returns() {
+    for (last_reserved_edge, returning_position) in [(7, 3), (7, 8), (11, 3), (11, 8)] {
+        let mut ring = Ring::start(12, Options::default());
+        ring.run_until_reserved(last_reserved_edge);
+        for position in [3, 8] {
+            let duration = if position == returning_position { 2 * MINUTE } else { HOUR };
+            ring.simulation.start_fault(FaultKind::Crash(ring.get_firm(position), CrashKind::PowerLoss), duration);
+        }
+        ring.simulation.run_for(2 * MINUTE - SECOND);
+        assert_eq!([0, 1, 4, 5, 6].map(|edge| ring.is_locked(edge)), [false, false, true, true, true]);
+        ring.simulation.switch_clearing(false);
+        ring.simulation.run_for(11 * SECOND);
+        assert!((4..7).all(|edge| !ring.is_locked(edge)), "edge {last_reserved_edge}, node {returning_position}");
+        ring.simulation.assert_promises(&[]);
+    }
+}
+
+#[test]
 fn node_between_two_failed_neighbours_keeps_its_net_position() {
     let (mut ring, firms) =
         fail_two_nodes(|firm| FaultKind::Crash(firm, CrashKind::Kill), [LONG_OUTAGE, 2 * LONG_OUTAGE]);
