@@ -186,7 +186,7 @@ must not be split, and W, which was always there, must not be either. So N is.
 
 To exclude this run, U's time must end a whole night before T, for each pair of neighbours. A deadline period would then grow by at least a night for each hop, to 3 weeks for 25 hops and to
 3 years for the longest loop, and any one firm could freeze a loop for that long. A weekend would still do the same. The specification allows this split: N is unreachable at its own deadline.
-`firm_that_is_off_at_its_deadline_bears_` asserts it. The argument does not cover a U that returns too late, which stays in [801](bugs/801.md). It has had no second reading.
+`firm_that_is_off_at_its_deadline_bears_` asserts it. The argument does not cover a U that returns too late, which stays in [801](bugs/801.md). A second reader, a model, agreed.
 
 ## Attempt at 802
 
