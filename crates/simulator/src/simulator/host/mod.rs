@@ -280,6 +280,8 @@ impl Host {
     }
 
     fn complete_write(&mut self) {
+        // A timer can have added the links of a recovery record since the last event.
+        self.register_recovered_links();
         let mut disk = self.disk.lock();
         for write in self.write_in_flight.take().into_iter().flat_map(|batch| batch.writes) {
             if let Write::Trustline(link, record) = &write {

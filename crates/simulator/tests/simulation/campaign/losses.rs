@@ -303,3 +303,9 @@ fn regression_seed_of_a_holder_from_a_late_locator_breaks_no_promise() {
 fn regression_seed_of_a_lost_abort_breaks_no_promise() {
     super::run_small_seed(4_007_087, Severity::Overdue);
 }
+
+/// The write of a recovered trustline completes before any other event of its host.
+#[test]
+fn regression_seed_of_an_unregistered_link_breaks_no_promise() {
+    Scenario::with_losses(22_005_762, &[Severity::Overdue]).run().unwrap();
+}
