@@ -282,3 +282,9 @@ fn network_that_plans_for_minutes_is_idle_after_ten_minutes() {
 fn burst_among_40_of_400_firms_keeps_p5() {
     History::new(18_001_320).run().expect("bug 546");
 }
+
+#[test]
+#[should_panic(expected = "bug 9604: P5")]
+fn release_among_12_firms_keeps_p5() {
+    History::new(22_001_183).run().expect("bug 9604");
+}

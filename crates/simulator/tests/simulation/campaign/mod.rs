@@ -453,6 +453,12 @@ fn proposal_after_idle_days_and_a_restart_with_a_slow_clock_cause_no_violation()
 }
 
 #[test]
+#[should_panic(expected = "bug 9602: late commit")]
+fn lift_that_a_duplicate_instance_has_unlocked_does_not_commit() {
+    Scenario::new(22_005_816, NetworkSize::Small, WORKING_WEEK, 1).run().expect("bug 9602");
+}
+
+#[test]
 fn random_faults_past_the_deadlines_split_only_firms_that_were_away() {
     assert!(run_campaign(NetworkSize::Small, &[Severity::Overdue])["committed lifts"] > 0);
 }

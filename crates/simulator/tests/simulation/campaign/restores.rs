@@ -114,3 +114,9 @@ fn documents_faults_and_cut_offs_that_meet_an_open_restore_break_no_promise() {
         assert!(counts.get(&name).is_some_and(|count| *count > 0), "no seed has an entry {name}");
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 9603: silence")]
+fn loop_that_aborts_until_a_late_cut_off_is_idle_in_time() {
+    run_restore_rounds(Scenario::new(22_001_725, NetworkSize::Small, SEVERITIES, 1)).expect("bug 9603");
+}
