@@ -11,10 +11,12 @@ use sinbrook_reports::payment_file::PaymentFormat;
 use sinbrook_service::PageQuery;
 use sinbrook_service::bank_details::{BankApprovalRequest, OwnBankDetails, SupplierAccount, SupplierFilter};
 use sinbrook_service::payment_runs::{PaymentRun, RunCancellation, RunPreview, RunRequest, RunResult, RunSummary};
+use sinbrook_store::local_settings::Role;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::auth::Access;
 use super::batch::{UnparsedBatch, build_results, parse_items};
 use super::downloads::build_file_headers;
 use super::{ApiError, AppState, Json, JsonResult, Path, Query, ServiceState};
@@ -51,8 +53,12 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 /// Preview a payment run: the due bills by supplier, net of set-offs
 #[utoipa::path(get, path = "/v1/due-bills", tag = "payments", params(DueQuery),
     responses((status = 200, body = RunPreview)))]
-async fn list_due_bills(State(service): ServiceState, Query(query): Query<DueQuery>) -> JsonResult<RunPreview> {
-    Ok(Json(service.preview_payment_run(query.due_by).await?))
+async fn list_due_bills(
+    State(service): ServiceState,
+    access: Access,
+    Query(query): Query<DueQuery>,
+) -> JsonResult<RunPreview> {
+    Ok(Json(service.preview_payment_run(query.due_by, access.caller.role > Role::ReadOnly).await?))
 }
 
 /// Make a payment run

@@ -110,10 +110,17 @@ pub struct RunCancellation {
 }
 
 impl Service {
-    /// Returns what a run would pay of the bills that are due by `due_by`.
-    pub async fn preview_payment_run(self: &Arc<Self>, due_by: Date) -> Result<RunPreview, ServiceError> {
+    /// Returns what a run would pay of the bills that are due by `due_by`. With `may_write`, it first finishes the
+    /// interrupted runs.
+    pub async fn preview_payment_run(
+        self: &Arc<Self>,
+        due_by: Date,
+        may_write: bool,
+    ) -> Result<RunPreview, ServiceError> {
         let _guard = self.start_plan().await;
-        self.finish_interrupted_runs().await?;
+        if may_write {
+            self.finish_interrupted_runs().await?;
+        }
         let plans = self.plan_suppliers(RunSelection { due_by, ..RunSelection::default() }, None).await?;
         let suppliers = Vec::from_iter(plans.into_iter().map(SupplierPlan::into_bills));
         Ok(RunPreview { total: suppliers.iter().map(|supplier| supplier.amount).sum(), suppliers })

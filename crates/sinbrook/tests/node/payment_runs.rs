@@ -6,7 +6,7 @@ use std::io::read_to_string;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use sinbrook_client::ClientError;
+use sinbrook_client::{Client, ClientError};
 use sinbrook_protocol::{Amount, TrustlineId};
 use sinbrook_service::payment_runs::{PaymentRun, RunResult, RunState, RunSummary};
 
@@ -484,6 +484,19 @@ fn repeated_request_id_starts_no_second_run_beside_an_interrupted_one() {
     restart_supplier(bakery, &mut farm);
     let run = bakery.client.post::<RunResult>("/v1/payment-runs", &request).unwrap().run.unwrap();
     assert_eq!(Vec::from_iter(list_ready_runs(bakery).into_iter().map(|run| run.summary.id)), [run.id]);
+}
+
+#[test]
+fn read_only_preview_finishes_no_interrupted_run() {
+    let (bakery, mill, id) = &mut launch_firms(TestNode::create("Bakery"));
+    let mut farm = interrupt_run_of_two_suppliers(bakery, mill, *id, &build_request());
+    restart_supplier(bakery, &mut farm);
+    wait_until("the outbox is empty", || bakery.get_status().pending_count == 0);
+    let reader = Client::new(&bakery.config.get_api_url(), &bakery.config.read_only_api_token);
+    for (client, expected_count) in [(&reader, 0), (&bakery.client, 1)] {
+        client.get::<Value>("/v1/due-bills", &[("due_by", &format_day(0))]).unwrap();
+        assert_eq!(list_ready_runs(bakery).len(), expected_count);
+    }
 }
 
 #[test]
