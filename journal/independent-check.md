@@ -48,7 +48,7 @@ lacked the record of a stalled scenario, and said so.
 
 Each finding's own script passes on a build with its fix; no whole pass ran with that of 4. Two lesser findings: a payment run just after `recover` answered that the firm has no bank details.
 `635ed13f` addresses that, and was not checked. With `books`, an announcement that still counts after the export has
-its transfer can put a part of a provisional amount on account, although enough invoices are open; no money is lost.
+its transfer can put a part of a provisional amount on account, although enough invoices are open; no money is lost ([9504](bugs/9504.md)).
 
 ### What was wrong in the harness
 
@@ -72,11 +72,11 @@ Another model, which wrote none of them, read the last changes before the releas
 | The same | After a credit note on one of its bills, the run stays incomplete until it is cancelled | Real nodes | The manual says so |
 | `a4a1be55`, overdue commits | A downstream neighbour that backdated its reservation made a timely commit overdue, so a firm that had only restarted lost the amount | The rules' fixture | Reverted in `5112b008`. `backdated_downstream_reservation_` guards it |
 | The Xero connector | A late request can book a line twice | Real nodes and the fake | Open: [9301](bugs/9301.md) |
-| The same | A bank receipt whose reference starts with that of a set-off stops the connector with an error. Its invoice stays clearable meanwhile | Real nodes and the fake | Unchanged. A filter by account would book old set-offs again after a change of the clearing account |
+| The same | A bank receipt whose reference starts with that of a set-off stops the connector with an error. Its invoice stays clearable meanwhile | Real nodes and the fake | Open as [9503](bugs/9503.md). A filter by account would book old set-offs again after a change of the clearing account |
 | `5bc5c3d2`, ledger version 10 | None. Of 58,400 random scripts of up to 6 steps, with repeats, 22 left more clearable than version 9, directly or after an upgrade. All had a statement and payables, and none left more of the invoice than its reports do | The ledger | |
 | `6fc68ff7`, unlocked debt | None | Only read | |
 
-A preview, which a read-only login may request, still finishes an interrupted run, and that run keeps its old execution date.
+The preview of a read-only login also finished an interrupted run, which is fixed. A finished run keeps its execution date, because the bank may already have that file.
 
 Two checks had been relaxed:
 

@@ -423,3 +423,14 @@ def test_books_once_although_a_bill_precedes_its_late_overpayment(
     pair.run_with_hook("PUT", execute_request, is_before=True)
     xero.advance_clock(KEY_LIFETIME_SECONDS)
     pair.check_books()
+
+
+@pytest.mark.xfail(reason="bug 9503", raises=AssertionError, strict=True)
+def test_imports_a_receipt_that_quotes_a_set_off(pair: Pair) -> None:
+    pair.set_off_bill("B-1", "300")
+    assert pair.mill.run_connector()["error"] is None
+    receipt = pair.xero.books.record_transfer("ACCREC", "M-1", 700, pair.network.today)
+    receipt["Reference"] = pair.xero.books.list_set_offs()[0][0]
+    pair.advance_day()
+    error = pair.mill.run_connector()["error"]
+    assert (error, pair.mill.get_trustline(pair.bakery)["peer"]["clearable"]) == (None, "0.00")
