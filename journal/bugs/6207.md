@@ -17,4 +17,18 @@ Seeds from 21,000,000 found one more among 6,000 of each of the eleven sets: 2,0
 b8b4ef77: a node with an old disk and a clock four years behind refused an entry of its catch-up as booked in the future. Its clock was right 70 ms later, and the trustline then
 synced. That is [9601](9601.md). The node had cleared the violation; the simulator keeps the first one, and was right to report it. The seed takes another course at 5112b008.
 
+At 71cf9bc4, seeds 22,000,000 to 22,013,999 ran in each of the eleven sets, 154,000 runs in all, and nine failed:
+
+| Set and seed | Result |
+|---|---|
+| Lost directories past the deadlines, 22,005,762, and within a week, 22,010,091 | The simulator indexed a link that it had not registered. That is fixed, and both pass |
+| Lost directories within a week, 22,010,247 | [9606](9606.md): a split |
+| Within a week, 22,005,816 | [9602](9602.md): a late commit |
+| Restores, 22,001,725 and 22,013,460 | [9603](9603.md): not idle in time |
+| Histories, 22,001,183 | [9604](9604.md): P5 |
+| Histories, 22,007,778 | [9605](9605.md): not idle in time |
+| Blocked keys, 22,011,179 | [9607](9607.md): a late resolution |
+
+The target of 100,000 seeds of each set is not met. 1,000 of each take about two minutes on 22 cores.
+
 The three older seeds were not traced again, so their causes are still unknown.

@@ -308,4 +308,11 @@ fn regression_seed_of_a_lost_abort_breaks_no_promise() {
 #[test]
 fn regression_seed_of_an_unregistered_link_breaks_no_promise() {
     Scenario::with_losses(22_005_762, &[Severity::Overdue]).run().unwrap();
+    Scenario::with_losses(22_010_091, WORKING_WEEK).run().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "bug 9606: short faults")]
+fn lost_edge_splits_no_initiator_that_has_lost_its_disk() {
+    Scenario::with_losses(22_010_247, WORKING_WEEK).run().expect("bug 9606");
 }

@@ -459,6 +459,12 @@ fn lift_that_a_duplicate_instance_has_unlocked_does_not_commit() {
 }
 
 #[test]
+#[should_panic(expected = "bug 9607: resolution")]
+fn reservation_resolves_in_time_after_a_block_and_a_lost_disk() {
+    Scenario::new(22_011_179, NetworkSize::Small, &[Severity::BlockedKeys], 1).run().expect("bug 9607");
+}
+
+#[test]
 fn random_faults_past_the_deadlines_split_only_firms_that_were_away() {
     assert!(run_campaign(NetworkSize::Small, &[Severity::Overdue])["committed lifts"] > 0);
 }
