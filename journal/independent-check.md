@@ -612,3 +612,14 @@ above, and it was stalled for up to 54 s at a time. Later runs had normal priori
 | `2b9faa6`, hub | 7 | 9,029 | 86 | 198,485 | 663 | None |
 | `2b9faa6`, with nodes of `461f6c4` | 7 | 61 | 25 | 47 | 6 | 8 |
 | `dee372b`, a sample of each | 17 | 927 | 181 | 16,608 | 282 | None |
+
+## The passes on the final code
+
+Seeds 600 to 605 passed at 339f4bd7, with 532 faults. Seeds 700 to 705 ran at 06fb3393, after which no code of a node changed, with 520 faults. That pass reported one violation, in seed 704:
+a restore took 1,094.14 that another restore had reserved. The sequencer had unlocked that reservation 0.3 s before, and it aborted 2 s later.
+
+The check was wrong. `docs/lifts.md` lets other lifts take an unlocked amount, and the check knew that only for cancels. It now returns a restore's parts at the unlock, and requires that
+a late commit finds provisional amounts again. The same records then pass, and all 23 mutations are still detected. The scenarios were not run again.
+A second reader, a model, confirmed on changed copies of the record that the check is as strict as before.
+
+All 27 cases of `checks/upgrade` passed at both commits.

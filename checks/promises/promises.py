@@ -112,6 +112,9 @@ class Replay:
         if entry["outcome"] != "committed":
             self.provisional[item.creditor] += item.parts
             return 0
+        if item.is_restore and item.is_unlocked:
+            # The unlock released its parts. Only a liar or a lost abort may commit without them, and no scenario has one.
+            self.reserve_restore(item, entry)
         if not item.is_restore:
             cut_off = -(-int(parse_time(entry["booked_at"]) + 3600) // DAY_SECONDS) * DAY_SECONDS
             self.provisional[item.creditor].append([cut_off, item.cents])
@@ -145,7 +148,9 @@ class Replay:
                 )
             self.reservations[entry["lift_id"]] = item
         elif kind == "unlock":
-            self.reservations[entry["lift_id"]].is_unlocked = True
+            item = self.reservations[entry["lift_id"]]
+            self.provisional[item.creditor] += item.parts
+            item.is_unlocked, item.parts = True, []
         elif kind == "settle":
             change = lift_change = self.settle_reservation(entry)
         elif kind == "finalize":
