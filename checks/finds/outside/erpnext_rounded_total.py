@@ -1,0 +1,11 @@
+# Expected failure: bug 10719
+"""An outstanding amount that is the rounded total is posted."""
+
+import driver
+from outside_support import Case, build_debt, run_case, run_complete_import
+
+CASE = Case(
+    run_complete_import, ["erpnext-control.csv"], build_debt("1200.00"), ["erpnext-rounded.csv"], build_debt("1200.00")
+)
+
+driver.run_main(lambda options: run_case(CASE, options.base_port))
