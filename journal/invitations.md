@@ -78,3 +78,14 @@ limits from the first invitation that it accepts, and the list says that the sec
 A node cannot tell a restart from an old disk until the peer has answered, and the peer's log may have a later limit. Skipping the
 unchanged rows would then leave a limit that the file contradicts. So the preview says `unchanged`, and the rows are still queued, once
 per run, with `is_repeat`.
+
+## The stored acceptance decides
+
+Bugs [11207](bugs/11207.md) to [11209](bugs/11209.md) had one cause: a dial takes seconds, and its attempt acted on the record that it had read before.
+
+| Option | Result |
+|---|---|
+| Reread the record before the proof is sent | Narrows the race to one round trip, but does not end it. Kept, because it usually leaves the inviter's side unopened too |
+| Mark the record as accepted first, in the step that reads it, and open the side afterwards | Needs no lock. But a failed opening would leave an accepted record without a side, and nothing retries that before a restart. Not built |
+| One lock for all acceptances | An opening can wait for its peer's answer, so one slow inviter would delay all others. Not built |
+| One lock for each acceptance, around the rereading, the opening and the mark | Chosen. `DELETE` and a repeat take it too. After a crash between the opening and the mark, `DELETE` sees the opening and answers 409 |

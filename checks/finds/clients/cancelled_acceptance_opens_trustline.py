@@ -1,4 +1,3 @@
-# Expected failure: bug 11207
 """A firm gives up its waiting acceptance (204) while the inviter's node is paused. The retry that is in progress still sends the
 proof afterwards, so the trustline opens and the inviter's invoice is saved and approved."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 11209
 """An acceptance expires without ever reaching the inviter. When the inviter later opens its side by key and dials, the invited node
 opens its own side with the expired invitation's limits and consent, without any request of its owner."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 11222
 """A firm accepts one invitation with a wrong account code, and a second one of the same inviter with the right code, while the inviter
 is off. The second opens the trustline, and the first, which should only reconnect, then overwrites its code."""
 

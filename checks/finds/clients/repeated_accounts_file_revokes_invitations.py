@@ -1,4 +1,3 @@
-# Expected failure: bug 11212
 """A firm sends out the invitations of its accounts file, corrects its name, and imports the unchanged file again. That repeat
 replaces every open invitation, so the ones that it has sent are refused."""
 

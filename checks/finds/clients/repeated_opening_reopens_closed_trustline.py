@@ -1,4 +1,3 @@
-# Expected failure: bug 11206
 """An owner closes a trustline, and its ERP then repeats its unchanged /v1/trustlines/batch, which the API calls harmless. The side
 is open again, and the peer's next invoice is saved."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 11211
 """An accounts file replaces an invitation by one with a lower limit, and the disk is lost right after the answer. Unlike a revocation,
 that has not reached the connected holder, so after `recover` the replaced invitation opens a trustline with its old limit."""
 

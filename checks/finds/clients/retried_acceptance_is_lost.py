@@ -1,4 +1,3 @@
-# Expected failure: bug 11208
 """A client times out on /v1/invitations/accept while the inviter's node is paused, and repeats the request. The repeat is answered
 `waiting`, but the first request's failure deletes the acceptance, so the trustline never opens."""
 

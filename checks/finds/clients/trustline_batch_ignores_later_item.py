@@ -1,4 +1,3 @@
-# Expected failure: bug 11214
 """A batch of /v1/trustlines/batch names one peer twice: first with a higher limit, then with the current one. The last item is
 answered `saved`, but the first item's limit stays."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 11210
 """The invited node is killed after the inviter has redeemed its invitation. The inviter withdraws its queued opening (204), but the
 invited node's retry queues it again, and that firm's invoice is saved and approved."""
 

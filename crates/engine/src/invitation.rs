@@ -67,23 +67,29 @@ impl Invitations {
             Ok::<_, InvitationError>((record, is_new))
         };
         let (record, is_new) = self.local_settings.update(bind_invitation).await?;
+        if !is_new && self.engine.read_uncommitted(move |node| is_opening_withdrawn(node, trustline)).await {
+            return Err(InvitationError::Refused(REVOKED_REFUSAL.into()));
+        }
         let dial_address = record.invitation.peer_address.clone().filter(|_| is_new);
         self.open_side(record, peer_key, dial_address).await
     }
 
     /// As the invited firm, opens this side after the inviter has redeemed the invitation of `record`. `dial_address` is
-    /// the address at which this node reached the inviter. Concurrent calls have the effect of one.
+    /// the address at which this node reached the inviter. The caller holds the lock of the acceptance.
     pub(crate) async fn complete_acceptance(
         &self,
         record: InvitationRecord,
         dial_address: Option<String>,
     ) -> Result<(), InvitationError> {
         let (invitation, peer_key) = (record.invitation.clone(), record.invitation.inviter_key);
-        let trustline = TrustlineId::from_keys(self.own_key, peer_key);
+        let (trustline, created_at) = (TrustlineId::from_keys(self.own_key, peer_key), record.created_at);
         self.peers.set_invitation_relays(peer_key, invitation.get_relays());
         self.open_side(record, peer_key, dial_address).await?;
         let finish = move |local_settings: &mut LocalSettings| {
-            mark_accepted(local_settings, &invitation, trustline, peer_key, true);
+            let has_later_code = local_settings.invitations.values().any(|other| {
+                other.get_peer_key() == Some(peer_key) && other.created_at > created_at && other.account_code.is_some()
+            });
+            mark_accepted(local_settings, &invitation, trustline, peer_key, !has_later_code);
             Ok(())
         };
         self.local_settings.update(finish).await
@@ -126,6 +132,13 @@ impl Invitations {
         self.engine
             .read_uncommitted(move |node| node.find_link(id).and_then(|link| node.find_document(link, &key)).is_some())
             .await
+    }
+
+    /// Returns whether this firm has issued its opening for another firm's `invitation`.
+    pub async fn has_opening(&self, invitation: &Invitation) -> bool {
+        let (id, number) =
+            (TrustlineId::from_keys(self.own_key, invitation.inviter_key), invitation.get_document_number());
+        self.engine.read_uncommitted(move |node| has_own_opening(node, id, number)).await
     }
 
     /// Adds the trustline with `peer_key`, and opens this firm's side unless that has opened before.
@@ -171,6 +184,19 @@ pub fn has_side_opened(node: &Node, id: TrustlineId) -> bool {
         view.record.state.parties[view.side].has_opened()
             || node.get_pending_documents(link).any(|document| document.get_kind() == DocumentKind::Open)
     })
+}
+
+/// Returns whether this firm's opening with `number` is in the log or the outbox of trustline `id`.
+pub fn has_own_opening(node: &Node, id: TrustlineId, number: String) -> bool {
+    node.find_link(id).is_some_and(|link| {
+        let key = DocumentKey { issuer: node.get_trustline(link).side, kind: DocumentKind::Open, number };
+        node.find_document(link, &key).is_some() || node.find_pending_document(link, key.kind, &key.number).is_some()
+    })
+}
+
+/// Returns whether this firm's side of trustline `id` is unopened, and its owner has withdrawn a document of it.
+fn is_opening_withdrawn(node: &Node, id: TrustlineId) -> bool {
+    !has_side_opened(node, id) && node.list_withdrawing_trustlines().contains(&id)
 }
 
 /// Fails if `invitation` has expired.

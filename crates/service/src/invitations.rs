@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use sinbrook_engine::invitation::{InvitationError, REVOKED_REFUSAL, check_expiry, has_side_opened};
+use sinbrook_engine::invitation::{InvitationError, REVOKED_REFUSAL, check_expiry, has_own_opening, has_side_opened};
 use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
-use sinbrook_protocol::ledger::{DocumentKey, DocumentKind, Profile, SET_OFF_CLAUSE, Setting, Terms};
+use sinbrook_protocol::ledger::{Profile, SET_OFF_CLAUSE, Setting, Terms};
 use sinbrook_protocol::{Amount, Node, PublicKey, Signer, TrustlineId};
 use sinbrook_reports::settings::SetOffControl;
 use sinbrook_reports::{Page, Search};
@@ -193,11 +193,14 @@ impl Service {
         let AcceptRequest { invitation, account_code, granted_limit, accepted_limit, daily_approval_limit } = request;
         let (invitation, trustline_id) = self.parse_invitation(&invitation)?;
         let (id, peer_name) = (invitation.get_id(), invitation.profile.name.clone());
+        let guard = self.endpoint.lock_acceptance(id.clone()).await;
         let previous = self.local_settings.get().invitations.get(&id).cloned();
         let was_waiting = previous.as_ref().is_some_and(|record| record.state == InvitationState::Waiting);
         let has_opened = self.engine.read_uncommitted(move |node| has_side_opened(node, trustline_id)).await;
         let own_key = self.identity.get_public_key();
-        if !was_waiting && self.endpoint.invitations.is_logged(&invitation, invitation.inviter_key, own_key).await {
+        if previous.as_ref().is_some_and(|record| record.get_peer_key().is_some())
+            || !was_waiting && self.endpoint.invitations.is_logged(&invitation, invitation.inviter_key, own_key).await
+        {
             return Err(build_used_error());
         }
         let terms = Terms {
@@ -223,10 +226,13 @@ impl Service {
             request_id: None,
         };
         self.store_acceptance(record.clone(), trustline_id).await?;
+        drop(guard);
         let result = self.endpoint.send_first_acceptance(record.clone(), was_waiting).await;
         if let Err(InvitationError::Refused(_) | InvitationError::Unreachable(_)) = result {
+            // A concurrent repeat has stored another record, and its client is told that it waits.
+            let (_guard, own_record) = (self.endpoint.lock_acceptance(id).await, record.clone());
             let remove_acceptance = move |local_settings: &mut LocalSettings| {
-                local_settings.invitations.retain(|key, other| *key != id || other.state != InvitationState::Waiting);
+                local_settings.invitations.retain(|_, other| *other != own_record);
                 Ok::<_, ServiceError>(())
             };
             self.local_settings.update(remove_acceptance).await?;
@@ -281,13 +287,7 @@ impl Service {
 
 /// Returns whether another document than that of `invitation` has opened this firm's side of trustline `id`.
 fn has_other_opening(node: &Node, id: TrustlineId, invitation: &Invitation) -> bool {
-    let Some(link) = node.find_link(id).filter(|_| has_side_opened(node, id)) else { return false };
-    let key = DocumentKey {
-        issuer: node.get_trustline(link).side,
-        kind: DocumentKind::Open,
-        number: invitation.get_document_number(),
-    };
-    node.find_document(link, &key).is_none() && node.find_pending_document(link, key.kind, &key.number).is_none()
+    has_side_opened(node, id) && !has_own_opening(node, id, invitation.get_document_number())
 }
 
 fn build_used_error() -> ServiceError {

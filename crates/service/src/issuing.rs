@@ -61,16 +61,24 @@ impl Service {
             move |settings: &mut LocalSettings| Ok::<_, ServiceError>(service.add_invitations(settings, requests));
         let results = self.local_settings.update(add_all).await?;
         results.iter().flatten().for_each(|record| self.endpoint.start_attempts(record));
+        // A lost disk must not bring back the invitations that these replace.
+        self.engine.store_decisions().await;
         Ok(results)
     }
 
     /// Revokes this firm's unused invitation `id`, or forgets its waiting or refused acceptance of that invitation.
     pub async fn revoke_invitation(&self, id: String) -> Result<(), ServiceError> {
+        let guard = self.endpoint.lock_acceptance(id.clone()).await;
+        // A crash may have separated the opening from the end of its acceptance.
+        let has_opening = match self.local_settings.get().invitations.get(&id) {
+            Some(record) => self.endpoint.invitations.has_opening(&record.invitation).await,
+            None => false,
+        };
         let revoke = move |local_settings: &mut LocalSettings| {
             let record =
                 local_settings.invitations.remove(&id).filter(|record| record.state != InvitationState::Revoked);
             let record = record.ok_or_else(|| ServiceError::not_found(format!("there is no invitation {id:?}")))?;
-            if record.get_peer_key().is_some() {
+            if has_opening || record.get_peer_key().is_some() {
                 let message = format!("invitation {id} has been accepted; close its trustline instead");
                 return Err(ServiceError::new(ErrorCode::Conflict, message));
             }
@@ -80,6 +88,7 @@ impl Service {
             Ok(())
         };
         self.local_settings.update(revoke).await?;
+        drop(guard);
         self.engine.store_decisions().await;
         Ok(())
     }
@@ -222,8 +231,9 @@ fn may_be_for_other_firm(owner: &InvitationRecord, successor: &InvitationRecord)
 
 /// Returns whether `successor` makes the offer of `original`. Its relays and a default expiry do not count.
 fn is_same_offer(original: &Invitation, successor: &Invitation, has_default_expiry: bool) -> bool {
-    (&original.profile, original.terms, &original.peer_address)
-        == (&successor.profile, successor.terms, &successor.peer_address)
+    // The opening has the current name, so an invitation with an earlier one still works.
+    (&original.profile.address, &original.profile.currency, original.terms, &original.peer_address)
+        == (&successor.profile.address, &successor.profile.currency, successor.terms, &successor.peer_address)
         && original.get_set_off_terms() == successor.get_set_off_terms()
         && (has_default_expiry || original.expires_at == successor.expires_at)
 }

@@ -13,13 +13,9 @@ const CHANGE_KINDS: [DocumentKind; 3] = [DocumentKind::Open, DocumentKind::Limit
 
 /// Returns the document that makes the change `body` to this firm's side of `link`, or `None` if that is saved already.
 pub fn build_change(node: &Node, link: LinkId, body: DocumentBody) -> Option<(LinkId, Document)> {
-    if body == DocumentBody::Amend(Vec::new()) {
-        return None;
-    }
+    let document = build_new_change(body)?;
     let trustline = node.get_trustline(link);
     let party = &trustline.record.state.parties[trustline.side];
-    // The number means nothing to users.
-    let document = Document { number: hex::encode(generate_random_bytes::<8>()), body };
     let is_saved = match document.body {
         DocumentBody::Close => !party.is_open,
         _ => document.get_settings().iter().all(|setting| party.has_setting(setting)),
@@ -35,6 +31,12 @@ pub fn build_change(node: &Node, link: LinkId, body: DocumentBody) -> Option<(Li
         None if node.is_log_complete(link) && is_saved => None,
         _ => Some((link, document)),
     }
+}
+
+/// Returns a document with `body` and a new number, which means nothing to users, or `None` if `body` is empty.
+pub fn build_new_change(body: DocumentBody) -> Option<Document> {
+    (body != DocumentBody::Amend(Vec::new()))
+        .then(|| Document { number: hex::encode(generate_random_bytes::<8>()), body })
 }
 
 /// Returns the pending documents of `link` that change this firm's terms or open or close its side, in order.

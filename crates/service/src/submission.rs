@@ -1,5 +1,6 @@
 //! The only way from the service into the engine's outbox.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -76,9 +77,15 @@ impl Service {
         }
         let peers = self.endpoint.peers.clone();
         let build_receipts = move |node: &Node| {
-            let build_receipt =
-                |(index, item): (usize, SubmittedDocument)| item.build_receipt(node, &peers, results[index].clone());
-            submitted.into_iter().map(|item| item.and_then(build_receipt)).collect()
+            let mut queued_positions = BTreeSet::new();
+            let mut build_receipt = |(index, mut item): (usize, SubmittedDocument)| {
+                // An earlier item of the same request may have queued the document.
+                if let (Ok(_), Some(pending)) = (&results[index], node.find_pending_match(item.link, &item.document)) {
+                    item.was_pending |= !queued_positions.insert((item.link, pending.position));
+                }
+                item.build_receipt(node, &peers, results[index].clone())
+            };
+            submitted.into_iter().map(|item| item.and_then(&mut build_receipt)).collect()
         };
         self.engine.read_uncommitted(build_receipts).await
     }

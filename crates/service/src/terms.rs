@@ -1,7 +1,10 @@
 //! Opens this firm's side of a trustline, changes its limits and set-off terms, and closes it.
 
+use std::collections::BTreeMap;
+
 use serde::Deserialize;
 use sinbrook_client::api::{OpenReceipt, OpenRequest, Receipt, SetOffChange};
+use sinbrook_engine::invitation::has_side_opened;
 use sinbrook_protocol::ledger::{
     Document, DocumentBody, Profile, SET_OFF_CLAUSE_VERSION, SetOffTerms, Setting, Side, Terms,
 };
@@ -12,7 +15,7 @@ use tokio::sync::oneshot;
 use utoipa::ToSchema;
 
 use crate::links::find_link;
-use crate::own_side::build_change;
+use crate::own_side::{build_change, build_new_change, build_own_party};
 use crate::{Service, ServiceError};
 
 /// New limits. An omitted field stays as it is.
@@ -157,8 +160,18 @@ impl Service {
     ) -> Vec<Result<Receipt, ServiceError>> {
         let (flag_sender, unchanged_flags) = oneshot::channel::<Vec<_>>();
         let submit = self.submit_documents(move |node| {
-            let build_document = |change: Change| change.map(|(link, body)| build_change(node, link, body));
-            let changes = Vec::from_iter(build_changes(node).into_iter().map(build_document));
+            // The node does not have the earlier documents of this batch yet, so its state cannot judge a later change.
+            let mut last_documents = BTreeMap::<LinkId, Document>::new();
+            let mut build_document = |(link, body): (LinkId, DocumentBody)| {
+                let document = match last_documents.get(&link) {
+                    Some(last) if last.body == body => last.clone(),
+                    Some(_) => build_new_change(body)?,
+                    None => build_change(node, link, body)?.1,
+                };
+                last_documents.insert(link, document.clone());
+                Some((link, document))
+            };
+            let changes = Vec::from_iter(build_changes(node).into_iter().map(|change| change.map(&mut build_document)));
             flag_sender.send(changes.iter().map(|change| matches!(change, Ok(None))).collect()).ok();
             changes.into_iter().filter_map(Result::transpose).collect()
         });
@@ -214,6 +227,10 @@ fn add_trustline(
     let has_opened = trustline.record.state.parties[trustline.side].has_opened();
     if !has_opened {
         settings.extend(default_set_off.list_restrictions());
+    }
+    // Only `reopen` ends a closure, so that the repeat of an old request does not.
+    if has_opened || has_side_opened(node, trustline.id) && !build_own_party(node, link).is_open {
+        settings.retain(|setting| *setting != Setting::Open);
     }
     Ok((trustline.id, (link, DocumentBody::Amend(settings))))
 }

@@ -87,12 +87,18 @@ impl Endpoint {
 pub(super) struct InvitationTasks {
     invitation_ids: Mutex<BTreeSet<String>>,
     pub attempt_permits: Semaphore,
+    /// By invitation id. See [`Endpoint::lock_acceptance`].
+    pub acceptance_locks: Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<()>>>>,
 }
 
 impl Default for InvitationTasks {
     fn default() -> Self {
         let permit_count = (get_file_limit() / 8).min(MAX_ACTIVE_ATTEMPTS) as usize;
-        Self { invitation_ids: Mutex::default(), attempt_permits: Semaphore::new(permit_count) }
+        Self {
+            invitation_ids: Mutex::default(),
+            attempt_permits: Semaphore::new(permit_count),
+            acceptance_locks: Mutex::default(),
+        }
     }
 }
 

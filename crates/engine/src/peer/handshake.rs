@@ -132,9 +132,6 @@ impl Endpoint {
                 return Ok(());
             }
         };
-        if credential.is_none() {
-            self.complete_waiting_acceptance(peer).await?;
-        }
         // A lost trustline comes back also for an unapproved key, so that the owner can approve that again.
         let link = self.engine.call_node(move |node| node.admit_peer(peer_key, credential.as_ref())).await;
         let result = match peer.status.may_connect() {

@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::node::KeyStatus;
-use sinbrook_protocol::{Digest, Node, PublicKey, TrustlineId};
+use sinbrook_protocol::{Digest, Node, PublicKey};
 use sinbrook_store::local_settings::{Invitation, InvitationRecord, InvitationState, LocalSettings, get_invitation_id};
+use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::dialer::add_jitter;
@@ -32,6 +33,7 @@ const OFFER_AGE_DIVISOR: u32 = 5;
 
 /// The only refusal after which a waiting acceptance continues to wait.
 const DISK_REFUSAL: &str = "its node cannot write to its disk";
+const ENDED_ACCEPTANCE_CAUSE: &str = "the acceptance was given up or has expired";
 
 /// An acceptance that the inviter has not answered.
 struct AcceptanceFailure {
@@ -41,6 +43,17 @@ struct AcceptanceFailure {
 }
 
 impl Endpoint {
+    /// Excludes the completion of the acceptance `id` until the guard is dropped. Whoever replaces or removes a stored
+    /// acceptance holds it, so that change either precedes the opening of this firm's side or sees it.
+    pub async fn lock_acceptance(&self, id: String) -> OwnedMutexGuard<()> {
+        let lock = {
+            let mut locks = self.invitation_tasks.acceptance_locks.lock().expect("no holder of the lock panics");
+            locks.retain(|_, lock| Arc::strong_count(lock) > 1);
+            locks.entry(id).or_default().clone()
+        };
+        lock.lock_owned().await
+    }
+
     /// Finishes interrupted invitations, and offers the open ones again.
     pub async fn resume_invitations(self: Arc<Self>) {
         if let Err(error) = self.invitations.resume_openings().await {
@@ -139,8 +152,16 @@ impl Endpoint {
     ) -> Result<(), InvitationError> {
         match result {
             Ok(()) => {
-                self.approve_new_peer(inviter).await?;
-                self.invitations.complete_acceptance(record, dial_address).await
+                // The owner may have replaced the acceptance or given it up since `record` was read.
+                let _guard = self.lock_acceptance(record.invitation.get_id()).await;
+                match self.get_stored_record(&record.invitation) {
+                    Some(stored) if stored.get_peer_key().is_some() => Ok(()),
+                    Some(stored) if is_waiting(&stored) => {
+                        self.approve_new_peer(inviter).await?;
+                        self.invitations.complete_acceptance(stored, dial_address).await
+                    }
+                    _ => Err(InvitationError::Refused(ENDED_ACCEPTANCE_CAUSE.into())),
+                }
             }
             Err(cause) if cause == DISK_REFUSAL => Ok(()),
             Err(cause) => {
@@ -166,6 +187,9 @@ impl Endpoint {
             let (mut stream, peer, address) = self.connect_any(&addresses, invitation.inviter_key).await?;
             if peer.status != KeyStatus::Accepted {
                 return Err(DisconnectionCause::Blocked.into());
+            }
+            if self.get_stored_record(invitation).is_none() {
+                return Err(io::Error::other(ENDED_ACCEPTANCE_CAUSE).into());
             }
             is_proof_sent = true;
             write_message(&mut stream, &AdmissionRequest::Acceptance { proof: invitation.get_proof() }).await?;
@@ -235,27 +259,24 @@ impl Endpoint {
         self.take_result(record, inviter, None, result).await.map_err(io::Error::other)
     }
 
-    /// Opens the first trustline with an inviter that dials it, although the result of its offer never arrived. An
-    /// inviter of an earlier release makes no further offer. On an existing trustline, a dial shows nothing.
-    pub(super) async fn complete_waiting_acceptance(&self, inviter: Peer) -> io::Result<()> {
-        let record = self.find_waiting_acceptance(inviter.first_key).filter(|_| inviter.status == KeyStatus::Accepted);
-        let Some(record) = record else { return Ok(()) };
-        let id = TrustlineId::from_keys(self.invitations.own_key, inviter.first_key);
-        if self.engine.read_uncommitted(move |node| node.find_link(id).is_some()).await {
-            return Ok(());
-        }
-        self.take_result(record, inviter, None, Ok(())).await.map_err(io::Error::other)
+    fn get_stored_record(&self, invitation: &Invitation) -> Option<InvitationRecord> {
+        self.invitations.local_settings.get().invitations.get(&invitation.get_id()).cloned()
     }
 
     /// Returns the latest acceptance that waits for `inviter_key`, whose terms prevail.
     fn find_waiting_acceptance(&self, inviter_key: PublicKey) -> Option<InvitationRecord> {
         let local_settings = self.invitations.local_settings.get();
-        let records = local_settings.invitations.values().filter(|record| record.state == InvitationState::Waiting);
+        let records = local_settings.invitations.values().filter(|record| is_waiting(record));
         records
             .filter(|record| record.invitation.inviter_key == inviter_key)
-            .max_by_key(|record| (record.is_pending(read_wall_clock()), record.created_at))
+            .max_by_key(|record| record.created_at)
             .cloned()
     }
+}
+
+/// Returns whether `record` is an acceptance that may still open this firm's side.
+fn is_waiting(record: &InvitationRecord) -> bool {
+    record.state == InvitationState::Waiting && record.is_pending(read_wall_clock())
 }
 
 /// Returns why an acceptance fails that neither firm can deliver.

@@ -62,7 +62,8 @@ async fn list_entries(
 
 /// Open trustlines by public key
 ///
-/// Both firms send this request. A repeat is harmless; with other terms it replaces this firm's terms.
+/// Both firms send this request. A repeat is harmless; with other terms it replaces this firm's terms. It reopens no
+/// closed side.
 #[utoipa::path(post, path = "/v1/trustlines/batch", tag = "trustlines", request_body = Batch<OpenRequest>,
     responses((status = 200, body = Batch<BatchResult<OpenReceipt>>)))]
 async fn open_trustlines(
