@@ -1,4 +1,3 @@
-# Expected failure: bug 10521
 """With the source bank, a credit of a stranger whose name contains the customer's name is booked as that customer's payment, without a question.
 The control's stranger has another name."""
 

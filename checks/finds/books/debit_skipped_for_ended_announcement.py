@@ -1,4 +1,3 @@
-# Expected failure: bug 10509
 """A customer announced its first instalment under the invoice's number, and that announcement has ended. Its bank import skips the debit of the second
 instalment as announced, so the paid rest is set off. The control's announcement has another reference."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10505
 """A payment is entered with the source books, and stays pending. After a change to typed, entering it again books nothing, and posted-through
 drops it without a question, so the paid invoice is set off. The control enters it only after the change."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10517
 """With the source books, a credit note whose date is within the last export is answered queued while the customer is offline. It is then neither saved
 nor listed as refused. The control's credit note has today's date."""
 

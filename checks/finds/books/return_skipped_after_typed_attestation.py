@@ -1,4 +1,3 @@
-# Expected failure: bug 10526
 """With the source typed, a returned payment in a bank statement is skipped if posted-through has already attested the payments of its day,
 so the debt stays too low and nothing is listed. The control imports the statement before the attestation."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10522
 """A salary goes to an employee who shares a word of a supplier's name. The bank import posts the amount and the bank's text on that supplier's trustline,
 where the supplier reads them. The control's employee has another name."""
 

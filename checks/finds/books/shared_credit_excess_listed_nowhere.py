@@ -1,4 +1,3 @@
-# Expected failure: bug 10512
 """A third party pays 1,500 for two customers, and names one invoice of each. The two listings have only the totals of those invoices, so the other 500
 are neither listed nor kept out of set-offs. The control names all three invoices."""
 

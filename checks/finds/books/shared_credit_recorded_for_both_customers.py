@@ -1,4 +1,3 @@
-# Expected failure: bug 10542
 """One bank credit of 1,000 is listed under two customers. Recording 1,000 for each is accepted without a question, so the money is booked twice.
 The control dismisses the second listing."""
 

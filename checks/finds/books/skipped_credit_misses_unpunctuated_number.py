@@ -1,4 +1,3 @@
-# Expected failure: bug 10513
 """A third party prepays an invoice, and the bank drops the hyphens of its number. The skipped credit is not listed when the invoice follows, although
 an import recognizes that spelling, so the paid invoice is set off. The control's text keeps the hyphens."""
 

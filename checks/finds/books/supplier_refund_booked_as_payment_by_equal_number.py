@@ -1,4 +1,3 @@
-# Expected failure: bug 10531
 """In two-way trade both firms have used the number 1001. The partner refunds its own invoice 1001, and the source bank books that as a payment
 of this firm's invoices without a question. The control's numbers differ."""
 

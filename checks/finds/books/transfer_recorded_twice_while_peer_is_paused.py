@@ -1,4 +1,3 @@
-# Expected failure: bug 10536
 """One clerk records a listed credit for another customer, whose node is paused. While that request waits, a second clerk records the same credit for
 the listed customer, and both are booked. The control's second request follows the first one's answer."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10501
 """A listed bank credit pays two customers. Recording one part for the other firm with confirm-payment --transfer ends the whole transfer,
 so the rest is never booked and the paid invoice is set off. The control records the parts in the opposite order."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 11204
 """Two clients report one payment at the same time, as `TX-77` and as `tx 77`. In sequence the second is a repeat, but concurrent
 requests are both booked."""
 

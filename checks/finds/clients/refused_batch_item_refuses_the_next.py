@@ -1,4 +1,3 @@
-# Expected failure: bug 11213
 """A batch has a payment that is refused, and then the payment of an announcement. The second is refused as a `possible_duplicate`
 of the first, which was never saved."""
 

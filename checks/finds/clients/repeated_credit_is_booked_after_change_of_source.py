@@ -1,4 +1,3 @@
-# Expected failure: bug 11205
 """With `books`, an ERP posts a payment with `decision: record`, and the next complete export has that money. After a change to `typed`
 it sends the same request again, and the debt falls a second time."""
 

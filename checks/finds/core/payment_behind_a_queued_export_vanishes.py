@@ -1,4 +1,3 @@
-# Expected failure: bug 10104
 """A supplier with the source books imports today's export while its customer is off, and then enters a payment, which is answered `queued`.
 The payment is not saved, and the paid invoice is set off. In some runs it is not even listed as refused."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10707
 """A credit whose ultimate debtor is another firm is not booked to the paying customer."""
 
 import driver

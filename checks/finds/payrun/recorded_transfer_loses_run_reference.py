@@ -1,4 +1,3 @@
-# Expected failure: bug 10416
 """A bank prints over 110 characters before a run's reference. The supplier's import recognizes it, but its pending credit cuts it off, so `resolve-transfer record` pays another bill and the announced one is never paid."""
 
 import driver

@@ -1,4 +1,3 @@
-# Expected failure: bug 10424
 """A customer pays a new bill by hand from a copy of last week's transfer, whose confirmed run reference stays in the text. Both firms import that row, and the next run pays the bill again."""
 
 import driver

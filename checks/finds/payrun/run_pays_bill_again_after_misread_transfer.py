@@ -1,4 +1,3 @@
-# Expected failure: bug 10404
 """A run's transfer has the text "SBK... 41, 42", and pays bill 42 in part. The supplier's bank import reads only 42, gives it a part of bill 41's money, and the next run pays that part of 41 again."""
 
 import driver

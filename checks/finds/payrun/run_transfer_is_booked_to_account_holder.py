@@ -1,4 +1,3 @@
-# Expected failure: bug 10403
 """A customer pays from an account whose holder is its sister firm, which is a customer too. The supplier's bank import ignores the run's reference, and books the money to the sister firm without a question."""
 
 import driver

@@ -1,4 +1,3 @@
-# Expected failure: bug 11103
 """One bank transfer names 120 invoices. Both firms' bank imports silently keep the first 100 names, so the customer's payment run
 pays the other 20 again (M11), and the supplier books their money to older, unpaid invoices (M4)."""
 

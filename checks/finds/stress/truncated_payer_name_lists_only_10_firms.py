@@ -1,4 +1,3 @@
-# Expected failure: bug 11104
 """A bank truncates the payer's name, which then fits 12 branches of a chain. The credit is listed for only 10 of them. If another branch
 has paid, its debt stays clearable and is set off a second time (M7)."""
 

@@ -26,8 +26,9 @@ pub fn is_run_reference(number: &str) -> bool {
     digits.is_some_and(|digits| digits.bytes().all(|byte| byte.is_ascii_digit()))
 }
 
-/// Returns the first reference in `text`.
-pub fn find_run_reference(text: &str) -> Option<&str> {
-    let mut candidates = text.match_indices(PREFIX).filter_map(|(start, _)| text.get(start..start + REFERENCE_LENGTH));
-    candidates.find(|candidate| is_run_reference(candidate))
+/// Returns the references in `text`. A bank may change their letter case, or break them between two lines.
+pub fn list_run_references(text: &str) -> Vec<String> {
+    let text = text.replace([' ', ','], "").to_ascii_uppercase();
+    let candidates = text.match_indices(PREFIX).filter_map(|(start, _)| text.get(start..start + REFERENCE_LENGTH));
+    candidates.filter(|candidate| is_run_reference(candidate)).map(String::from).collect()
 }

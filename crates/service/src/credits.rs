@@ -15,7 +15,8 @@ use super::{PlanGuard, Service, ServiceError};
 pub(super) struct PlannedRequest {
     pub plan: TypedPlan,
     transfer: Option<Transfer>,
-    link: LinkId,
+    /// The link of the plan's leading document.
+    pub leading_link: LinkId,
     trustline_id: TrustlineId,
 }
 
@@ -32,8 +33,29 @@ impl DocumentRequest {
     }
 }
 
+/// Returns those of `failed_indexes` whose plans failed behind a request on the same trustline which was then refused. They were
+/// judged against a document that does not exist. `requests` and `receipts` have one item for each index.
+pub(super) fn list_misjudged_requests(
+    failed_indexes: &BTreeSet<usize>,
+    requests: &[Option<DocumentRequest>],
+    receipts: &[Result<Receipt, ServiceError>],
+) -> Vec<usize> {
+    let (mut refused_ids, mut indexes) = (BTreeSet::new(), Vec::new());
+    for (index, request) in requests.iter().enumerate().filter(|(index, _)| receipts[*index].is_err()) {
+        let Some(request) = request else { continue };
+        if !failed_indexes.contains(&index) {
+            refused_ids.insert(request.get_trustline_id());
+        } else if refused_ids.contains(&request.get_trustline_id())
+            || (request.get_transfer_id().is_some() && !refused_ids.is_empty())
+        {
+            indexes.push(index);
+        }
+    }
+    indexes
+}
+
 impl Service {
-    /// Returns the plan of each of the indexed `requests` that needs one. The guard is that of a decision about a transfer.
+    /// Returns the plan of each of the indexed `requests` that needs one. The guard keeps concurrent requests from missing its documents.
     pub(super) async fn plan_requests(
         &self,
         requests: Vec<(usize, &DocumentRequest)>,
@@ -48,7 +70,7 @@ impl Service {
         let mut requests = Vec::from_iter(related.map(|(index, request)| (index, request.clone())));
         // A named transfer may be that of any trustline.
         let names_transfer = requests.iter().any(|(_, request)| request.get_transfer_id().is_some());
-        let guard = if names_transfer { Some(self.start_plan().await) } else { None };
+        let guard = self.start_plan().await;
         let match_spellings = move |node: &Node| {
             requests.iter_mut().for_each(|(_, request)| request.match_spellings(node));
             let links = requests.iter().filter_map(|(_, request)| node.find_link(request.get_trustline_id()));
@@ -62,7 +84,7 @@ impl Service {
         let plans = self
             .read_ledger(move |ledger| plan_all(&firm, &views, ledger, requests, raises_limit, &lost_links))
             .await?;
-        Ok((plans, guard))
+        Ok((plans, Some(guard)))
     }
 
     /// Issues what follows from the `receipts` of all documents of `plans`, and returns one receipt for each request.
@@ -73,7 +95,7 @@ impl Service {
     ) -> Result<Vec<Result<Receipt, ServiceError>>, ServiceError> {
         let (mut dismissals, mut recorded_transfers) = (Vec::new(), Vec::new());
         for (index, planned) in plans {
-            let Ok(PlannedRequest { plan, transfer, link, trustline_id }) = planned else { continue };
+            let Ok(PlannedRequest { plan, transfer, leading_link: link, trustline_id }) = planned else { continue };
             let rest = plan.leading.inspect(|_| drop(receipts.remove(index)));
             let rest = rest.filter(|document| document.get_kind() == DocumentKind::PendingCredit);
             let Ok(receipt) = &mut receipts[index] else {
@@ -111,24 +133,29 @@ fn plan_all(
     let (mut by_trustline, mut decided_ids, mut plans) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new(), Plans::new());
     for (index, request) in requests {
         let transfer = request.get_transfer_id().map(|id| match decided_ids.insert(id.to_owned()) {
-            true => Transfer::find(views, ledger, id).map(|(_, transfer)| transfer),
+            true => Transfer::find(views, ledger, id).map(|(view, transfer)| (view.link, transfer)),
             false => Err(PaymentError::Resolved(id.into())),
         });
         by_trustline.entry(request.get_trustline_id()).or_default().push((index, request, transfer));
     }
+    let mut recording_payments = Vec::new();
     for view in views {
         let Some(requests) = by_trustline.remove(&view.id) else { continue };
         let plan_trustline = |account: &mut Account| {
             (account.is_debt_confirmed, account.has_lost_disk) = (raises_limit, lost_links.contains(&view.link));
-            for (index, request, transfer) in requests {
-                let recorded = transfer.as_ref().and_then(|transfer| transfer.as_ref().ok()).cloned();
-                let Some(result) = plan_request(firm, account, request, transfer) else { continue };
-                plans.insert(
-                    index,
-                    result
-                        .map(|plan| PlannedRequest { plan, transfer: recorded, link: view.link, trustline_id: view.id })
-                        .map_err(Into::into),
-                );
+            for (index, request, found) in requests {
+                let (mut leading_link, mut transfer) = (view.link, None);
+                let found = found.map(|found| {
+                    let (link, mut found) = found?;
+                    recording_payments.iter().for_each(|payment| found.count_payment(payment));
+                    (leading_link, transfer) = (link, Some(found.clone()));
+                    Ok(found)
+                });
+                let Some(result) = plan_request(firm, account, request, found) else { continue };
+                recording_payments
+                    .extend(result.iter().filter(|_| transfer.is_some()).map(|plan| plan.document.clone()));
+                let result = result.map(|plan| PlannedRequest { plan, transfer, leading_link, trustline_id: view.id });
+                plans.insert(index, result.map_err(Into::into));
             }
         };
         view.read(ledger, plan_trustline).map_err(ServiceError::internal)?;
@@ -152,6 +179,11 @@ fn plan_request(
         }
         _ => return None,
     };
-    result.iter().for_each(|plan| account.add_document(plan.document.clone()));
+    // A repeat keeps its position in the log.
+    if let Ok(TypedPlan { document, .. }) = &result
+        && account.find_own_document(document.get_kind(), &document.number).is_none()
+    {
+        account.add_document(document.clone());
+    }
     Some(result)
 }

@@ -1,6 +1,6 @@
 //! From typed requests to the documents of the ledger.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sinbrook_client::api::Receipt;
 use sinbrook_formats::calendar::{read_wall_clock, to_protocol_date};
@@ -11,6 +11,7 @@ use sinbrook_protocol::{Amount, Node, TrustlineId};
 use sinbrook_reconciliation::payments::TypedPlan;
 use sinbrook_reports::Direction;
 
+use super::credits::list_misjudged_requests;
 use super::requests::{DocumentRequest, HoldRequest};
 use super::{ErrorCode, Service, ServiceError};
 use crate::links::find_body_link;
@@ -122,8 +123,13 @@ impl Service {
         let (plans, guard) = self.plan_requests(valid, raises_limit).await?;
         let mut documents = BTreeMap::new();
         for (index, planned) in &plans {
-            documents.insert(*index, planned.as_ref().map(|planned| planned.plan.clone()).map_err(Clone::clone));
+            let planned = planned.as_ref().map(|planned| (planned.plan.clone(), planned.leading_link));
+            documents.insert(*index, planned.map_err(Clone::clone));
         }
+        let failed_indexes =
+            BTreeSet::from_iter(plans.iter().filter_map(|(index, plan)| plan.is_err().then_some(*index)));
+        let copies = requests.iter().filter(|_| !failed_indexes.is_empty()).map(|request| request.clone().ok());
+        let mut copies = Vec::from_iter(copies);
         let build_all = move |node: &Node| {
             drop(guard);
             let mut items = Vec::new();
@@ -131,8 +137,8 @@ impl Service {
                 let item = request.and_then(|request| {
                     let link = find_body_link(node, request.get_trustline_id())?;
                     let Submission { document, options } = match documents.remove(&index).transpose()? {
-                        Some(TypedPlan { leading, document }) => {
-                            items.extend(leading.map(|document| Ok((link, document.into()))));
+                        Some((TypedPlan { leading, document }, leading_link)) => {
+                            items.extend(leading.map(|document| Ok((leading_link, document.into()))));
                             document.into()
                         }
                         None => request.into_submission(node)?,
@@ -144,6 +150,16 @@ impl Service {
             items
         };
         let receipts = self.submit_documents(build_all).await;
-        if plans.is_empty() { Ok(receipts) } else { self.finish_plans(plans, receipts).await }
+        if plans.is_empty() {
+            return Ok(receipts);
+        }
+        let mut receipts = self.finish_plans(plans, receipts).await?;
+        let indexes = list_misjudged_requests(&failed_indexes, &copies, &receipts);
+        if !indexes.is_empty() {
+            let requests = indexes.iter().filter_map(|index| copies[*index].take()).map(Ok).collect();
+            let results = Box::pin(self.issue_documents(requests, raises_limit)).await?;
+            indexes.into_iter().zip(results).for_each(|(index, result)| receipts[index] = result);
+        }
+        Ok(receipts)
     }
 }

@@ -7,9 +7,7 @@ use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use sinbrook_client::api::Receipt;
 use sinbrook_formats::calendar::{read_wall_clock, to_civil_date};
-use sinbrook_protocol::ledger::{
-    CreditOrigin, Document, DocumentBody, DocumentKind, Exclusion, MAX_NAMED_INVOICES, Source,
-};
+use sinbrook_protocol::ledger::{CreditOrigin, Document, DocumentBody, Exclusion, MAX_NAMED_INVOICES, Source};
 use sinbrook_protocol::node::TrustlineView;
 use sinbrook_protocol::{LinkId, Node, TrustlineId};
 use sinbrook_reconciliation::payments::Transfer;
@@ -116,11 +114,7 @@ impl Service {
         self.local_settings.update(store_source).await?;
         let document = Document { number: format_unique_number("source"), ..self.get_firm_view().build_source() };
         let mut accounts = self.read_accounts().await;
-        // A queued statement would make the source books.
-        let is_statement =
-            |document: &Document| source != Source::Books && document.get_kind() == DocumentKind::Statement;
-        accounts
-            .retain(|account| account.get_source().0 != source || account.queued_documents.iter().any(is_statement));
+        accounts.retain(|account| account.get_source().0 != source);
         let documents: Vec<_> = accounts.iter().map(|account| (account.link, document.clone())).collect();
         let results = self.submit_plan(guard, documents).await?;
         if status.source == Source::Typed {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use jiff::civil::Date;
 use sinbrook_formats::calendar::{to_civil_date, to_protocol_date};
 use sinbrook_protocol::ledger::{
-    Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, History, Side, Source, TrustlineState,
+    Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, History, ItemList, Side, Source, TrustlineState,
 };
 use sinbrook_protocol::{LinkId, TrustlineId};
 use sinbrook_reports::{PeerReference, ReportError};
@@ -78,7 +78,7 @@ pub struct Account<'a> {
     pub(super) view: &'a AccountView,
     pub(super) state: &'a TrustlineState,
     pub(super) log: &'a mut dyn AccountLog,
-    /// The numbers of this firm's saved payments by their digits other than 0, once a typed payment has needed them.
+    /// The numbers of this firm's saved payments and pending credits by their digits other than 0, once a typed payment has needed them.
     pub(super) payment_numbers: Option<BTreeMap<Vec<u8>, Vec<String>>>,
     /// The queued and the planned documents.
     unsaved: BTreeMap<(DocumentKind, String), Document>,
@@ -138,6 +138,9 @@ impl AccountView {
         let apply = |(source, day): (Source, Option<_>), document: &Document| match document.body {
             DocumentBody::Source { source, posted_through } => (source, day.max(posted_through)),
             DocumentBody::PostedThrough { day: new_day, .. } => (source, day.max(Some(new_day))),
+            DocumentBody::Statement(ref part) if part.header.list == ItemList::Receivables => {
+                (Source::Books, day.max(Some(part.header.posted_through)))
+            }
             _ => (source, day),
         };
         let (source, day) = self.queued_documents.iter().fold((summary.source, summary.posted_through), apply);
@@ -206,6 +209,16 @@ impl<'a> Account<'a> {
         let parse_first_day =
             |number: &String| number.strip_suffix(format_hash)?.trim_end().rsplit(' ').next()?.parse().ok();
         numbers.iter().rev().map_while(parse_first_day).last()
+    }
+
+    /// Returns the day of this firm's last complete export of receivables, saved or not.
+    pub(super) fn get_exported_day(&self) -> Option<Date> {
+        let unsaved = self.iter_unsaved().filter_map(|document| match &document.body {
+            DocumentBody::Statement(part) if part.header.list == ItemList::Receivables => Some(part.header),
+            _ => None,
+        });
+        let headers = unsaved.chain(self.state.get_account(self.view.side).statements[self.view.side]);
+        headers.map(|header| to_civil_date(header.posted_through)).max()
     }
 
     /// Returns whether this firm has ever invoiced the peer.

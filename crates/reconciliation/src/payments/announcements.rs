@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use sinbrook_formats::run_references::find_run_reference;
+use sinbrook_formats::run_references::list_run_references;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{
     BankDetails, CreditOrigin, Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, HoldReason,
@@ -39,8 +39,8 @@ pub(super) struct ReportedPayment {
 }
 
 /// Returns the reference of the run's payment that `record` reports.
-fn find_quoted_reference(record: &PendingRecord) -> Option<&str> {
-    record.credit.text.iter().chain([&record.number]).find_map(|text| find_run_reference(text))
+fn find_quoted_reference(record: &PendingRecord) -> Option<String> {
+    record.credit.text.iter().chain([&record.number]).flat_map(|text| list_run_references(text)).next()
 }
 
 /// Returns the bank details that `issuer` has stated last in `log`.
@@ -76,8 +76,10 @@ impl Account<'_> {
         if self.is_released(reference) {
             return PaymentState::Cancelled;
         }
-        let is_reported =
-            self.list_pending_records(self.state).iter().any(|record| find_quoted_reference(record) == Some(reference));
+        let is_reported = self
+            .list_pending_records(self.state)
+            .iter()
+            .any(|record| find_quoted_reference(record).as_deref() == Some(reference));
         // The log of an old disk may lack the announcement.
         let has_ended = self.find_own_record(DocumentKind::Hold, reference).is_some_and(|record| {
             record.sequence <= self.state.head.entry_count
@@ -119,13 +121,14 @@ impl Account<'_> {
         records
     }
 
-    /// Returns the pending credits of `state`, except those that report an announced payment, which counts already.
+    /// Returns the pending credits of `state`, except those that report an open announcement, which counts already.
     pub(super) fn list_pending_payments(&mut self, state: &TrustlineState) -> Vec<ReportedPayment> {
         let (mut payments, mut quoted) = (Vec::new(), BTreeSet::new());
         for record in self.list_pending_records(state) {
             let announced_amount = find_quoted_reference(&record)
-                .filter(|reference| !self.is_released(reference) && quoted.insert(reference.to_string()))
-                .and_then(|reference| self.find_own_document(DocumentKind::Hold, reference)?.get_amount());
+                .filter(|reference| state.get_hold_amount(self.view.side, reference, self.log) > Amount::ZERO)
+                .filter(|reference| quoted.insert(reference.clone()))
+                .and_then(|reference| self.find_own_document(DocumentKind::Hold, &reference)?.get_amount());
             let (amount, invoices) =
                 (record.credit.amount - announced_amount.unwrap_or_default(), record.credit.invoices);
             let named_amount = invoices.iter().map(|number| self.find_peer_amount(DocumentKind::Invoice, number)).sum();

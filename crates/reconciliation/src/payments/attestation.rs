@@ -25,10 +25,12 @@ use crate::import::AccountDraft;
 pub(crate) const CAP_PREFIX: &str = "cap ";
 /// Starts the numbers of the holds that releases up to 0.4.0 derived from a reduced row of an import.
 const IMPORT_HOLD_PREFIX: &str = "import ";
-/// The pending credits that a posted day ends without a question.
-const CHECKED_ORIGINS: [CreditOrigin; 3] = [CreditOrigin::BankCredit, CreditOrigin::Receipt, CreditOrigin::CreditNote];
+/// The pending credits that a posted day may end without a question.
+const CHECKED_ORIGINS: [CreditOrigin; 4] =
+    [CreditOrigin::BankCredit, CreditOrigin::TypedPayment, CreditOrigin::Receipt, CreditOrigin::CreditNote];
 const CREDIT_KINDS: [DocumentKind; 2] = [DocumentKind::Payment, DocumentKind::CreditNote];
 pub(super) const UNENTERED_CAUSE: &str = "its day is attested, but the entered payments do not cover it";
+const TYPED_CAUSE: &str = "it was typed under an earlier source, which has not booked it";
 const REDUCED_CAUSE: &str = "a file showed this much as paid or credited, and it is not booked";
 
 /// What the latest file with a reduced row of an invoice has shown.
@@ -48,17 +50,24 @@ impl Account<'_> {
         if source == Source::Books {
             return Vec::new();
         }
-        // With the source `bank`, the statement's rows replace the pending bank credits.
-        let is_ending = |credit: &PendingCredit| credit.day <= day && CHECKED_ORIGINS.contains(&credit.origin);
-        let ending_credits = self.select_pending_credits(|credit| {
-            is_ending(credit) && (source, credit.origin) != (Source::Bank, CreditOrigin::BankCredit)
+        // With the source `bank`, the statement's rows replace the bank credits, and the ledger asks about typed payments.
+        let is_ending = |credit: &PendingCredit, is_question: bool| {
+            credit.day <= day
+                && !is_question
+                && CHECKED_ORIGINS.contains(&credit.origin)
+                && (source, credit.origin) != (Source::Bank, CreditOrigin::TypedPayment)
+        };
+        let ending_credits = self.select_pending_credits(|credit, is_question| {
+            is_ending(credit, is_question) && (source, credit.origin) != (Source::Bank, CreditOrigin::BankCredit)
         });
         let mut questions = self.ask_about_credits(ending_credits);
         let reductions = [self.list_unbooked_rows(day), self.list_unbooked_import_holds(day)].concat();
         let mut lasting_credits = EnteredCredits::default();
         if !reductions.is_empty() {
             let is_debit = |origin| matches!(origin, CreditOrigin::OwnDebit | CreditOrigin::UnclearDebit);
-            let credits = self.select_pending_credits(|credit| !is_ending(credit) && !is_debit(credit.origin));
+            let credits = self.select_pending_credits(|credit, is_question| {
+                !is_ending(credit, is_question) && !is_debit(credit.origin)
+            });
             let documents = credits
                 .into_iter()
                 .map(|(number, credit)| Document { number, body: DocumentBody::PendingCredit(credit) });
@@ -81,10 +90,10 @@ impl Account<'_> {
         questions
     }
 
-    /// Returns the open and the planned pending credits that `is_selected` accepts, by number.
+    /// Returns the open and the planned pending credits that `is_selected` accepts, by number. It also gets whether one is a question.
     fn select_pending_credits(
         &mut self,
-        is_selected: impl Fn(&PendingCredit) -> bool,
+        is_selected: impl Fn(&PendingCredit, bool) -> bool,
     ) -> BTreeMap<String, PendingCredit> {
         let is_decided = |number| {
             [DocumentKind::Dismissal, DocumentKind::Payment].iter().any(|kind| self.has_unsaved(*kind, number))
@@ -92,14 +101,14 @@ impl Account<'_> {
         let mut credits = BTreeMap::new();
         for Document { number, body } in self.iter_unsaved() {
             if let DocumentBody::PendingCredit(credit) = body
-                && is_selected(credit)
+                && is_selected(credit, credit.origin.is_question())
                 && !is_decided(number)
             {
                 credits.insert(number.clone(), credit.clone());
             }
         }
-        self.visit_open_credits(|number, credit, _| {
-            credits.extend(is_selected(credit).then(|| (number.into(), credit.clone())))
+        self.visit_open_credits(|number, credit, is_question| {
+            credits.extend(is_selected(credit, is_question).then(|| (number.into(), credit.clone())))
         });
         credits
     }
@@ -119,6 +128,10 @@ impl Account<'_> {
                 let (number, cause) = match split_number(number) {
                     Some(_) if entered.take_row_amount(amount, day, invoices) => continue,
                     Some((prefix, ..)) => (format_number(prefix, id, number), UNENTERED_CAUSE),
+                    // Its own number would have ended it.
+                    None if origin == CreditOrigin::TypedPayment => {
+                        (format!("unbooked {}", hash_text(number)), TYPED_CAUSE)
+                    }
                     None if entered.take_amount(amount, |other| other.may_pay(day, invoices)) => continue,
                     None => (format!("unbooked {}", hash_text(number)), REDUCED_CAUSE),
                 };

@@ -1,21 +1,22 @@
 //! Decides which trustlines a bank transaction concerns, and what it may mean to each. It ignores their sources.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use sinbrook_formats::calendar::to_protocol_date;
 use sinbrook_formats::import::bank::{BankTransaction, KnownNumber, NumberIndex, NumberKind, Payer, PayerIndex};
-use sinbrook_formats::run_references::is_run_reference;
 use sinbrook_formats::table::denotes_currency;
 use sinbrook_protocol::ledger::{
-    CreditOrigin, DocumentBody, DocumentKey, DocumentKind, HoldReason, MAX_NAMED_INVOICES,
+    CreditOrigin, Date, DocumentBody, DocumentKey, DocumentKind, HoldReason, Side, Source,
 };
 use sinbrook_protocol::{Amount, LinkId};
 use sinbrook_reports::ReportError;
 
+use super::statement::MAX_TRANSFER_DAYS;
 use super::{Account, AccountView, LogReader};
 
 /// Starts the cause of a doubt about a row whose amount is not in the firm's currency.
 pub(super) const FOREIGN_CAUSE: &str = "it is in another currency";
-/// The cause of a doubt about a row that is listed on several trustlines.
+/// Starts the cause of a doubt about a row that is listed on several trustlines.
 pub(super) const SHARED_CAUSE: &str = "it may pay the invoices of several firms";
 
 /// A look-up of one open item takes as long as a scan of this many.
@@ -48,14 +49,33 @@ pub(super) struct Part {
     pub is_from_peer: bool,
 }
 
+/// Why a transaction has no part.
+pub(super) enum Unassigned {
+    /// It needs no attention. It has the reason.
+    Skipped(&'static str),
+    /// It is a debit that may concern a peer, but too little proves that to write it to a log. It has the advice.
+    Unproven(String),
+}
+
+/// An announcement that a transaction may quote.
+struct Announcement {
+    invoices: Vec<String>,
+    /// The last day on which its transfer can have been made, unless it is still open.
+    last_day: Option<Date>,
+}
+
 /// How this firm trades with a peer.
-#[derive(Clone, Copy, Default)]
 struct Relation {
     is_customer: bool,
     is_supplier: bool,
     /// The sum of the open invoices of this firm.
     receivable: Amount,
+    peer_name: String,
+    /// By their kinds and numbers.
+    announcements: Announcements,
 }
+
+type Announcements = HashMap<(NumberKind, String), Announcement>;
 
 /// The names and numbers that the transactions of one import may have.
 pub(super) struct Classifier<'a> {
@@ -76,10 +96,12 @@ impl<'a> Classifier<'a> {
         let mut relations = BTreeMap::new();
         for view in views {
             payers.add_trustline(view.link, &view.peer_name, view.account_code.as_deref());
-            let relation = view.read(logs, |account| {
-                add_documents(account, &mut numbers);
-                let receivable = account.state.get_claims(view.side);
-                Relation { is_customer: account.is_customer(), is_supplier: account.is_supplier(), receivable }
+            let relation = view.read(logs, |account| Relation {
+                announcements: add_documents(account, &mut numbers),
+                is_customer: account.is_customer(),
+                is_supplier: account.is_supplier(),
+                receivable: account.state.get_claims(view.side),
+                peer_name: view.peer_name.clone(),
             })?;
             relations.insert(view.link, relation);
         }
@@ -92,67 +114,160 @@ impl<'a> Classifier<'a> {
         self.payers.find_payer(&transaction).get_link().is_some()
     }
 
-    /// Returns the parts of `transaction`, or why it has none.
-    pub fn classify(&self, transaction: &BankTransaction) -> Result<Vec<Part>, &'static str> {
-        let party = self.payers.find_payer(transaction);
-        let (parts, cause) = match transaction.amount > Amount::ZERO {
-            true => (self.classify_credit(transaction, &party), "neither its payer nor its text fits a trustline"),
-            false => (self.classify_debit(transaction, &party)?, "it is no payment to a firm with a trustline"),
-        };
-        if parts.is_empty() { Err(cause) } else { Ok(parts) }
+    /// Returns the parts of `transaction`, or why it has none. `debited` has the announcements whose debits its file has shown.
+    pub fn classify(
+        &self,
+        transaction: &BankTransaction,
+        debited: &mut BTreeSet<(LinkId, String)>,
+    ) -> Result<Vec<Part>, Unassigned> {
+        if transaction.amount <= Amount::ZERO {
+            return self.classify_debit(transaction, debited);
+        }
+        let parts = self.classify_credit(transaction);
+        if parts.is_empty() {
+            return Err(Unassigned::Skipped("neither its payer nor its text fits a trustline"));
+        }
+        Ok(parts)
     }
 
-    fn classify_credit(&self, transaction: &BankTransaction, payer: &Payer) -> Vec<Part> {
+    fn get_announcement(&self, document: &KnownNumber) -> &Announcement {
+        &self.relations[&document.link].announcements[&(document.kind, document.number.clone())]
+    }
+
+    /// Returns whether `transaction` is early enough to be the transfer of `announcement`. A later one has a copied text.
+    fn may_be_announced(&self, transaction: &BankTransaction, announcement: &KnownNumber) -> bool {
+        let day = to_protocol_date(transaction.booking_date.min(transaction.value_date));
+        self.get_announcement(announcement).last_day.is_none_or(|last_day| day <= last_day)
+    }
+
+    /// Returns the other party of `transaction`, and whether a run's reference proves it. `kinds` are those of the
+    /// announcements and of the invoices that such a transaction pays.
+    fn find_party(&self, transaction: &BankTransaction, kinds: [NumberKind; 2]) -> (Payer, bool) {
+        let party = self.payers.find_payer(transaction);
+        // A bank shows the name of the account's holder, which may be another peer. No third firm knows a run's reference.
+        let mut runs = self.numbers.find_run_announcements(transaction, kinds[0]);
+        runs.retain(|run| party.get_link().is_none() || self.may_be_announced(transaction, run));
+        match (runs.first(), &party.links[..]) {
+            (Some(run), _) if runs.iter().all(|other| other.link == run.link) => (Payer::from_link(run.link), true),
+            // A text has more than the name, so a number has to confirm it.
+            (_, &[link])
+                if transaction.counterparty.is_empty()
+                    && self.numbers.has_clear_number(transaction, kinds[1], link) =>
+            {
+                (Payer::from_link(link), false)
+            }
+            _ => (party, false),
+        }
+    }
+
+    fn classify_credit(&self, transaction: &BankTransaction) -> Vec<Part> {
+        let (payer, is_run) = self.find_party(transaction, [NumberKind::PeerAnnouncement, NumberKind::Receivable]);
         let mut named = self.numbers.find_invoices(transaction, NumberKind::Receivable, payer.get_link());
-        named.extend(self.numbers.find_announcements(transaction, NumberKind::PeerAnnouncement, payer.get_link()));
-        let mut parts = self.split_transaction(transaction, payer, &named, Role::Credit);
+        let announcements =
+            self.numbers.find_announcements(transaction, NumberKind::PeerAnnouncement, payer.get_link());
+        if is_run && Amount::sum_capped(announcements.iter().map(|item| item.amount)) >= transaction.amount {
+            named.retain(|invoice| Some(invoice.link) == payer.get_link());
+        }
+        named.extend(announcements);
+        // The references of several firms' runs.
+        named.extend(
+            self.numbers.find_run_announcements(transaction, NumberKind::PeerAnnouncement).into_iter().filter(|run| {
+                payer.get_link().is_some_and(|link| link != run.link) && self.may_be_announced(transaction, run)
+            }),
+        );
+        let mut parts = self.split_transaction(transaction, &payer, &named, Role::Credit);
         let is_shared = parts.len() > 1;
         for part in &mut parts {
-            let names_nothing = named.iter().all(|document| document.link != part.link);
-            let doubt = self.describe_currency(transaction).or(transaction.ambiguity.clone()).or_else(|| {
-                let is_supplier = self.relations[&part.link].is_supplier;
-                Some(String::from(match () {
-                    () if is_shared => SHARED_CAUSE,
-                    () if !part.is_from_peer => "its payer may be another firm",
-                    () if is_supplier && names_nothing => "it names no invoice, and may be a supplier's refund",
-                    () => return None,
-                }))
+            let mut documents = named.iter().filter(|document| document.link == part.link);
+            let names_bill = || {
+                let bills = self.numbers.find_invoices(transaction, NumberKind::Payable, Some(part.link));
+                bills.iter().any(|bill| bill.link == part.link)
+            };
+            let may_be_refund = self.relations[&part.link].is_supplier
+                && !is_run
+                && (documents.clone().next().is_none()
+                    || transaction.is_refund()
+                    || (documents.all(|document| !document.is_open) && names_bill()));
+            let doubt = self.describe_currency(transaction).or_else(|| {
+                Some(match (is_shared, &transaction.ambiguity) {
+                    (true, Some(ambiguity)) => format!("{SHARED_CAUSE}, and {ambiguity}"),
+                    (true, None) => SHARED_CAUSE.into(),
+                    (_, Some(ambiguity)) => ambiguity.clone(),
+                    _ if !part.is_from_peer => "its payer may be another firm".into(),
+                    _ if may_be_refund => "it pays no invoice for certain, and may be a supplier's refund".into(),
+                    _ => return None,
+                })
             });
             part.role = doubt.map_or(Role::Credit, Role::UnclearCredit);
         }
         parts
     }
 
-    fn classify_debit(&self, transaction: &BankTransaction, payee: &Payer) -> Result<Vec<Part>, &'static str> {
+    fn classify_debit(
+        &self,
+        transaction: &BankTransaction,
+        debited: &mut BTreeSet<(LinkId, String)>,
+    ) -> Result<Vec<Part>, Unassigned> {
+        let (party, _) = self.find_party(transaction, [NumberKind::OwnAnnouncement, NumberKind::Payable]);
         let find_invoices = |kind| {
-            let mut invoices = self.numbers.find_invoices(transaction, kind, payee.get_link());
+            let mut invoices = self.numbers.find_invoices(transaction, kind, party.get_link());
             // Wages and taxes have numbers too.
-            let has_letters = |invoice: &KnownNumber| invoice.number.contains(char::is_alphabetic);
-            invoices.retain(|invoice| {
-                payee.links.contains(&invoice.link)
-                    || transaction.is_reversal
-                    || (payee.links.is_empty() && has_letters(invoice))
+            invoices.retain(|invoice| match party.get_link() {
+                _ if transaction.is_reversal => true,
+                Some(link) => link == invoice.link,
+                None => {
+                    invoice.number.contains(char::is_alphabetic)
+                        || party.links.contains(&invoice.link)
+                            && self.numbers.has_clear_number(transaction, kind, invoice.link)
+                }
             });
             invoices
         };
         let (receivables, mut payables) = (find_invoices(NumberKind::Receivable), find_invoices(NumberKind::Payable));
-        payables.retain(|invoice| invoice.is_open || payee.links.contains(&invoice.link));
-        let is_announced =
-            !self.numbers.find_announcements(transaction, NumberKind::OwnAnnouncement, payee.get_link()).is_empty();
+        payables.retain(|invoice| invoice.is_open || party.links.contains(&invoice.link));
+        let mut quoted = self.numbers.find_announcements(transaction, NumberKind::OwnAnnouncement, party.get_link());
         let is_marked = transaction.is_reversal || transaction.is_refund();
-        let is_own_payment = is_announced || !payables.is_empty();
+        let is_own_payment = !quoted.is_empty() || !payables.is_empty();
+        // The peer reads the amount, so a similar name alone selects no trustline.
+        let payee = if party.is_approximate && !transaction.is_reversal { &Payer::default() } else { &party };
         let mut parts = Vec::new();
         if !is_own_payment || transaction.is_reversal || (is_marked && !receivables.is_empty()) {
             let cause = self.describe_currency(transaction).unwrap_or("it may be a return or a refund".into());
             parts = self.split_transaction(transaction, payee, &receivables, Role::UnclearDebit(cause));
             parts.retain(|part| self.relations[&part.link].is_customer || is_marked);
         }
-        if !is_announced && !transaction.is_reversal && (is_own_payment || !is_marked) {
+        if !transaction.is_reversal && (is_own_payment || !is_marked) {
+            // An announcement covers one debit of its own amount.
+            let get_key = |document: &KnownNumber| (document.link, document.number.clone());
+            quoted.retain(|item| self.may_be_announced(transaction, item) && !debited.contains(&get_key(item)));
+            let is_whole = Amount::sum_capped(quoted.iter().map(|item| item.amount)) == -transaction.amount;
+            let index = quoted.iter().position(|item| item.amount == -transaction.amount);
+            if index.is_some() || is_whole || (!quoted.is_empty() && self.describe_currency(transaction).is_some()) {
+                debited.extend(index.map_or(&quoted[..], |index| &quoted[index..=index]).iter().copied().map(get_key));
+                return if parts.is_empty() {
+                    Err(Unassigned::Skipped("this firm has announced it"))
+                } else {
+                    Ok(parts)
+                };
+            }
+            payables.extend(quoted);
             let own_parts = self.split_transaction(transaction, payee, &payables, Role::OwnDebit).into_iter();
-            let may_pay = |relation: Relation| relation.is_supplier || !relation.is_customer;
-            parts.extend(own_parts.filter(|part| may_pay(self.relations[&part.link])));
+            let may_pay = |relation: &Relation| relation.is_supplier || !relation.is_customer;
+            parts.extend(own_parts.filter(|part| may_pay(&self.relations[&part.link])));
         }
-        if parts.is_empty() && is_announced { Err("this firm has announced it") } else { Ok(parts) }
+        let advice = match party.links.first() {
+            _ if !parts.is_empty() => return Ok(parts),
+            Some(link) if party.is_approximate => format!(
+                "its payee only resembles {:?}, so no trustline has it; if it went to a peer, announce it or issue an \
+                 invoice for the refund",
+                self.relations[link].peer_name
+            ),
+            _ if transaction.is_reversal => "it is a return that names no firm and no invoice; if it returns a \
+                                             customer's payment, issue an invoice for it"
+                .into(),
+            _ => return Err(Unassigned::Skipped("it is no payment to a firm with a trustline")),
+        };
+        Err(Unassigned::Unproven(advice))
     }
 
     /// Returns one part with `role` for each trustline of `party` and of the documents `named`.
@@ -170,34 +285,46 @@ impl<'a> Classifier<'a> {
         }
         let (is_shared, is_foreign) = (links.len() > 1, self.describe_currency(transaction).is_some());
         let amount = (transaction.amount.abs() + transaction.charge).min(Amount::MAX);
+        let list_documents = |link: LinkId| -> (Vec<&KnownNumber>, Vec<&KnownNumber>) {
+            let documents = named.iter().filter(|document| document.link == link);
+            documents.partition(|document| matches!(document.kind, NumberKind::Receivable | NumberKind::Payable))
+        };
+        let sum_documents = |link: LinkId| {
+            let (invoices, announcements) = list_documents(link);
+            let sum_amounts = |items: Vec<&KnownNumber>| {
+                (!items.is_empty()).then(|| Amount::sum_capped(items.iter().map(|item| item.amount)))
+            };
+            sum_amounts(invoices).max(sum_amounts(announcements))
+        };
+        // What no named document explains of a credit may belong to any of the firms.
+        let named_amount = Amount::sum_capped(links.iter().map(|link| sum_documents(*link).unwrap_or(amount)));
+        let rest = if role == Role::OwnDebit { Amount::ZERO } else { (amount - named_amount).max(Amount::ZERO) };
         let build_part = |link: LinkId| {
-            let (announcements, invoices): (Vec<&KnownNumber>, Vec<_>) = (named.iter())
-                .filter(|document| document.link == link)
-                .partition(|document| document.kind == NumberKind::PeerAnnouncement);
-            let documents = if invoices.is_empty() { &announcements } else { &invoices };
-            let total = (!documents.is_empty()).then(|| Amount::sum_capped(documents.iter().map(|named| named.amount)));
-            // A bank shows the name of the account's holder, and no third firm knows the reference of a run.
-            let is_from_peer = party.get_link() == Some(link)
-                || party.get_link().is_none() && announcements.iter().any(|item| is_run_reference(&item.number));
-            let amount = match total {
+            let ((invoices, announcements), is_from_peer) = (list_documents(link), party.get_link() == Some(link));
+            let amount = match sum_documents(link) {
                 // No rate is known, so it may pay all that it names, or else all that is open.
                 Some(total) if is_foreign => total,
                 None if is_foreign && role == Role::Credit => self.relations[&link].receivable.max(Amount(1)),
-                // The peer has no share in what it does not owe, and must not learn that amount.
-                Some(total) if !is_from_peer && (is_shared || role == Role::OwnDebit) => total.min(amount),
+                // The peer has no share in what other firms owe, and must not learn that amount.
+                Some(total) if !is_from_peer && (is_shared || role == Role::OwnDebit) => (total + rest).min(amount),
                 _ => amount,
             };
-            let announcement = announcements.iter().find(|announcement| announcement.is_open);
+            // An announcement knows its invoices better than a bank's text does.
+            let open_announcements = announcements.iter().filter(|announcement| announcement.is_open);
+            let announced = open_announcements.clone().flat_map(|item| &self.get_announcement(item).invoices);
+            let announced = announced.filter(|_| role == Role::Credit && !invoices.is_empty());
+            let mut numbers = BTreeSet::new();
+            let invoices = announced.chain(invoices.iter().map(|invoice| &invoice.number));
             Part {
                 link,
                 role: role.clone(),
                 amount: amount.min(Amount::MAX),
-                invoices: invoices.iter().take(MAX_NAMED_INVOICES).map(|invoice| invoice.number.clone()).collect(),
-                announcement: announcement.map(|announcement| announcement.number.clone()),
+                invoices: invoices.filter(|number| numbers.insert(*number)).cloned().collect(),
+                announcement: open_announcements.map(|announcement| announcement.number.clone()).next(),
                 is_from_peer,
             }
         };
-        links.into_iter().map(build_part).collect()
+        links.iter().copied().map(build_part).collect()
     }
 
     /// Returns the cause of a doubt about `transaction` if it is in another currency.
@@ -212,9 +339,24 @@ pub(super) fn describe_foreign_amount(amount: Amount, currency: &str) -> String 
     format!("{FOREIGN_CAUSE} ({} {currency})", amount.abs())
 }
 
-/// Adds the invoices and announcements of `account` to `index`.
-fn add_documents(account: &mut Account, index: &mut NumberIndex) {
-    let (link, side) = (account.view.link, account.view.side);
+/// Returns the day by which the transfer of the ended announcement of `issuer` on `announced_day` had left its payer.
+/// `ended_day` is that of the payment that has confirmed it.
+fn find_last_day(account: &Account, issuer: Side, announced_day: Date, ended_day: Option<Date>) -> Date {
+    let summary = account.state.get_account(issuer.get_opposite());
+    let due_day = announced_day.add_days(MAX_TRANSFER_DAYS);
+    // The index of releases lacks bank rows and exports, but the posted day covers those.
+    let posted_day = if summary.source == Source::Typed {
+        summary.posted_through.max(Some(due_day))
+    } else {
+        summary.posted_through
+    };
+    // A bank's day may be ahead of the UTC day.
+    ended_day.or(posted_day).unwrap_or(due_day).max(announced_day).add_days(1)
+}
+
+/// Adds the invoices and announcements of `account` to `index`, and returns the latter.
+fn add_documents(account: &mut Account, index: &mut NumberIndex) -> Announcements {
+    let (link, side, mut announcements) = (account.view.link, account.view.side, Announcements::new());
     let kinds = [
         (NumberKind::Receivable, side, DocumentKind::Invoice),
         (NumberKind::Payable, side.get_opposite(), DocumentKind::Invoice),
@@ -228,7 +370,9 @@ fn add_documents(account: &mut Account, index: &mut NumberIndex) {
         for (number, _) in numbers {
             if index.may_be_named(&number) {
                 let record = account.log.find_document(&DocumentKey { issuer, kind: document_kind, number });
-                documents.extend(record.map(|record| (record.document, Some(record.sequence))));
+                documents.extend(
+                    record.map(|record| (record.document, Some((record.sequence, record.booked_at.get_date())))),
+                );
             }
         }
         let unsaved = account.iter_unsaved().filter(|document| issuer == side && document.get_kind() == document_kind);
@@ -237,18 +381,23 @@ fn add_documents(account: &mut Account, index: &mut NumberIndex) {
         let read_rows = |queue, from, limit| account.log.read_rows(queue, from, limit);
         let open_items = (document_kind == DocumentKind::Invoice && documents.len() * SCAN_SPEEDUP > number_count)
             .then(|| account.state.list_items(issuer, &read_rows));
-        for (document, sequence) in documents {
+        for (document, entry) in documents {
             let is_open = match document.body {
-                DocumentBody::Hold { reason: HoldReason::Payment, .. } => {
+                DocumentBody::Hold { reason: HoldReason::Payment, ref invoices, .. } => {
                     let key = DocumentKey { issuer, kind: DocumentKind::Release, number: document.number.clone() };
-                    match account.log.find_document(&key) {
+                    let ended_day = match account.log.find_document(&key) {
                         // A withdrawn announcement covers no money.
                         Some(release) if matches!(release.document.body, DocumentBody::Release(_)) => continue,
-                        release => release.is_none(),
-                    }
+                        release => release.map(|release| release.booked_at.get_date()),
+                    };
+                    let last_day = entry
+                        .filter(|_| account.state.get_hold_amount(issuer, &key.number, account.log) == Amount::ZERO)
+                        .map(|(_, day)| find_last_day(account, issuer, day, ended_day));
+                    announcements.insert((kind, key.number), Announcement { invoices: invoices.clone(), last_day });
+                    last_day.is_none()
                 }
                 DocumentBody::Hold { .. } => continue,
-                _ => sequence.is_none_or(|sequence| match &open_items {
+                _ => entry.is_none_or(|(sequence, _)| match &open_items {
                     Some(items) => items.binary_search_by_key(&sequence, |item| item.id.sequence).is_ok(),
                     None => (account.state.find_invoice(issuer, &document.number, account.log))
                         .is_some_and(|item| item.remainder > Amount::ZERO),
@@ -275,4 +424,5 @@ fn add_documents(account: &mut Account, index: &mut NumberIndex) {
             });
         }
     }
+    announcements
 }

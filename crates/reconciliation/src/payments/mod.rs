@@ -11,6 +11,7 @@ mod bills;
 mod classification;
 mod entered;
 mod numbers;
+mod pieces;
 mod statement;
 #[cfg(test)]
 mod tests;

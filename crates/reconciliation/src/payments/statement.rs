@@ -17,18 +17,20 @@ use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 use utoipa::ToSchema;
 
 use super::attestation::{UNENTERED_CAUSE, build_question};
-use super::classification::{Classifier, Part, Role};
+use super::classification::{Classifier, Part, Role, Unassigned};
 use super::entered::EnteredCredits;
 use super::numbers::{
     CREDIT_LABEL, OWN_DEBIT_LABEL, RETURN_LABEL, Similarity, compare_accounts, format_account_suffix, format_number,
     format_prefix, get_transfer_id, list_row_keys, split_number,
 };
+use super::pieces::Piece;
+use super::transfers::format_row_text;
 use super::unassigned::{SIMILAR_CAUSE, UnassignedCredit};
-use super::{Account, AccountView, FirmView, LogReader, PaymentError, build_posted_through, format_text};
+use super::{Account, AccountView, FirmView, LogReader, PaymentError, build_posted_through};
 use sinbrook_formats::numbers::hash_text;
 
 /// The days that a transfer may take from the debtor's account to the creditor's.
-const MAX_TRANSFER_DAYS: i32 = 5;
+pub(super) const MAX_TRANSFER_DAYS: i32 = 5;
 /// The most rows of one customer, day and amount with which a row is compared. Beyond them it may be a question.
 const MAX_COMPARED_ROWS: usize = 256;
 const REDATED_CAUSE: &str = "another file has a row of this amount on a nearby day, which may be this one";
@@ -200,8 +202,8 @@ pub fn plan_statements(
             new_day = None;
         }
         if !rows.is_empty() || new_day.is_some() {
-            let period = Period { source, old_day, new_day };
             view.read(logs, |account| {
+                let period = Period { source, old_day, new_day, exported_day: account.get_exported_day() };
                 let (entered, listed_numbers) = (None, BTreeSet::new());
                 AccountPlanner { account, firm, options, period, format_hash, entered, listed_numbers, plan: &mut plan }
                     .plan_rows(rows)
@@ -260,19 +262,18 @@ fn classify_rows(
         format!("row {} names {:?} and has no amount, so it is skipped", row.row.unwrap_or_default(), row.counterparty)
     };
     let (warnings, mut items) = (empty_rows.map(describe_row).collect(), Vec::with_capacity(booked_count));
+    let mut debited = BTreeSet::new();
     for (index, (mut transaction, key)) in transactions.into_iter().chain(cancelled).zip(keys).enumerate() {
-        let (parts, is_cancelled) = (classifier.classify(&transaction), index >= booked_count);
+        let (parts, is_cancelled) = (classifier.classify(&transaction, &mut debited), index >= booked_count);
         (transaction.other_text, transaction.other_names) = Default::default();
         match parts {
             Err(_) if is_cancelled => {}
-            Err(_) if transaction.is_reversal && transaction.amount < Amount::ZERO => {
+            Err(Unassigned::Unproven(advice)) => {
                 let mut item = MatchedTransaction::new(transaction);
-                let message = "it is a return that names no firm and no invoice; if it returns a customer's payment, \
-                               issue an invoice for it";
-                item.outcome.set_state(ImportState::Unmatched, message.into());
+                item.outcome.set_state(ImportState::Unmatched, advice);
                 items.push(item);
             }
-            Err(cause) => {
+            Err(Unassigned::Skipped(cause)) => {
                 skipped.push(transaction.to_skipped(cause));
                 let credit = UnassignedCredit::from_row(&transaction, classifier.describe_currency(&transaction));
                 unassigned_credits.extend(credit.map(|credit| (key, credit)));
@@ -357,6 +358,8 @@ struct Period {
     old_day: Option<Date>,
     /// The later day that the import posts.
     new_day: Option<Date>,
+    /// The day of the last complete export.
+    exported_day: Option<Date>,
 }
 
 /// What to do with a row.
@@ -433,9 +436,7 @@ impl AccountPlanner<'_, '_> {
         let days = BTreeSet::from_iter(booking_rows.map(|row| self.get_item(row).transaction.value_date));
         for month in BTreeSet::from_iter(days.into_iter().flat_map(list_nearby_days).map(Date::first_of_month)) {
             let month_prefix = format!("{CREDIT_LABEL} {}", month.strftime("%Y-%m-"));
-            for number in
-                BTreeSet::from_iter(self.account.list_own_numbers(DocumentKind::Payment, &month_prefix, usize::MAX))
-            {
+            for number in BTreeSet::from_iter(self.account.list_row_numbers(DocumentKind::Payment, &month_prefix)) {
                 let Some((prefix, day, _)) = split_number(&number) else { continue };
                 let mut formats = earlier_prefixes.range((prefix, 0)..=(prefix, usize::MAX));
                 if (first_day..=last_day).contains(&Some(day))
@@ -485,19 +486,11 @@ impl AccountPlanner<'_, '_> {
         &self.plan.reports[row.item_index.0].items[row.item_index.1]
     }
 
-    /// Returns whether the credit `row` follows the last complete export, and the typed payments do not cover it.
-    fn is_unentered(&mut self, row: &Row) -> bool {
-        let (item, side) = (self.get_item(row), self.account.view.side);
-        let day = to_protocol_date(item.transaction.booking_date);
-        self.account.state.get_account(side).statements[side].is_none_or(|header| header.posted_through < day)
-            && self.take_typed_payments(row) == Some(false)
-    }
-
     /// Plans the `rows` of one file whose numbers have the same prefix. Returns the numbers of those that are new to
     /// the log, and no longer only pending.
     fn plan_group(&mut self, rows: &[Row], absent_counts: &mut BTreeMap<String, usize>) -> Vec<String> {
         let (prefix, id) = (&rows[0].prefix, self.account.view.id);
-        let list_numbers = |kind| BTreeSet::from_iter(self.account.list_own_numbers(kind, prefix, usize::MAX));
+        let list_numbers = |kind| BTreeSet::from_iter(self.account.list_row_numbers(kind, prefix));
         let recording_kind =
             if prefix.starts_with(RETURN_LABEL) { DocumentKind::Invoice } else { DocumentKind::Payment };
         let (recorded, reported) = (list_numbers(recording_kind), list_numbers(DocumentKind::PendingCredit));
@@ -561,7 +554,7 @@ impl AccountPlanner<'_, '_> {
     /// that its file lacks.
     fn choose_action(&mut self, row: &Row, similarity: Similarity) -> Action {
         let has_similar = similarity == Similarity::Same;
-        let Period { source, old_day, new_day } = self.period;
+        let Period { source, old_day, new_day, exported_day } = self.period;
         let day = Some(self.get_item(row).transaction.booking_date);
         let is_archived = day <= self.options.archived_days.get(&self.account.view.id).copied();
         let (origin, doubt) = match &row.role {
@@ -572,9 +565,19 @@ impl AccountPlanner<'_, '_> {
         };
         let similar_cause = (similarity != Similarity::Distinct).then(|| SIMILAR_CAUSE.into());
         if source != Source::Bank {
+            let is_exported = source == Source::Books || day <= exported_day;
             return match origin {
-                CreditOrigin::UnclearCredit if day <= old_day && !has_similar && self.is_unentered(row) => {
+                CreditOrigin::UnclearCredit
+                    if day <= old_day
+                        && !has_similar
+                        && !is_exported
+                        && self.take_typed_payments(row) == Some(false) =>
+                {
                     Action::Report(origin, UNENTERED_CAUSE.into())
+                }
+                // An attested day covers payments, but no returns.
+                CreditOrigin::UnclearDebit if day <= old_day && !has_similar && !is_exported => {
+                    Action::Report(origin, similar_cause.or(doubt).unwrap_or_default())
                 }
                 _ if day <= old_day => Action::Skip("the source has all payments of its day"),
                 CreditOrigin::UnclearDebit if source == Source::Books => Action::Skip("the next export has it"),
@@ -615,31 +618,42 @@ impl AccountPlanner<'_, '_> {
 
     fn apply_action(&mut self, row: &Row, number: String, action: Action) {
         let item = &mut self.plan.reports[row.item_index.0].items[row.item_index.1];
-        let (amount, invoices, day) =
-            (row.amount, item.invoices.clone(), to_protocol_date(item.transaction.booking_date));
-        let body = match action {
+        let (day, mut announcement) = (to_protocol_date(item.transaction.booking_date), item.announcement.clone());
+        let report = match action {
             Action::Skip(cause) => {
                 item.outcome.set_state(ImportState::AlreadySaved, cause.into());
                 return self.describe_open_row(row, number);
             }
             Action::Book => {
                 item.effect = BankEffect::Payment;
-                let announcement = item.announcement.clone();
-                match self.account.view.ledger_version {
-                    ..7 => DocumentBody::Transfer { amount, invoices, announcement, value_date: Some(day) },
-                    _ => DocumentBody::BankPayment { amount, invoices, announcement, value_date: day },
-                }
+                None
             }
             Action::Report(origin, cause) => {
-                let text = Some(format_text(&cause, item.is_from_peer.then_some(&item.transaction.reference)));
+                let reference = item.is_from_peer.then_some(&*item.transaction.reference);
+                let text = format_row_text(&cause, reference, announcement.as_deref());
                 item.transfer = Some(get_transfer_id(self.account.view.id, &number));
                 item.set_pending(origin, cause, self.period.source);
-                let day = if origin == CreditOrigin::OwnDebit { day.add_days(MAX_TRANSFER_DAYS) } else { day };
-                DocumentBody::PendingCredit(PendingCredit { amount, day, invoices, origin, text })
+                Some((origin, text))
             }
         };
         item.number = Some(number.clone());
-        self.add_document(Document { number, body }, Some(row.item_index));
+        let (invoices, origin) = (item.invoices.clone(), report.as_ref().map(|(origin, _)| *origin));
+        let pieces = self.account.split_row(Piece { number, amount: row.amount, invoices }, origin);
+        let piece_count = pieces.len();
+        for (index, Piece { number, amount, invoices }) in pieces.into_iter().enumerate() {
+            let announcement = announcement.take_if(|_| index + 1 == piece_count);
+            let body = match report.clone() {
+                Some((origin, text)) => {
+                    let day = if origin == CreditOrigin::OwnDebit { day.add_days(MAX_TRANSFER_DAYS) } else { day };
+                    DocumentBody::PendingCredit(PendingCredit { amount, day, invoices, origin, text: Some(text) })
+                }
+                None if self.account.view.ledger_version < 7 => {
+                    DocumentBody::Transfer { amount, invoices, announcement, value_date: Some(day) }
+                }
+                None => DocumentBody::BankPayment { amount, invoices, announcement, value_date: day },
+            };
+            self.add_document(Document { number, body }, Some(row.item_index));
+        }
     }
 
     /// Makes the report show that the known `row` with `number` still needs a decision, if it does.

@@ -1,5 +1,7 @@
 //! The pending credits and questions that this firm has issued, and the owner's decisions about them.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use sinbrook_formats::calendar::{to_civil_date, to_protocol_date};
@@ -10,8 +12,10 @@ use sinbrook_protocol::ledger::{
 use sinbrook_protocol::{Amount, TrustlineId};
 use utoipa::ToSchema;
 
-use super::classification::FOREIGN_CAUSE;
+use super::classification::{FOREIGN_CAUSE, SHARED_CAUSE};
 use super::numbers::{get_transfer_id, split_number};
+use super::pieces::is_piece;
+use super::unassigned::LATER_INVOICE_CAUSE;
 use super::{Account, AccountView, LogReader, PaymentError};
 
 const MAX_TEXT_BYTES: usize = 200;
@@ -72,6 +76,15 @@ pub struct Transfer {
     /// The version that both ends of its trustline support.
     #[serde(skip)]
     ledger_version: u16,
+    /// The number of saved and queued documents of its trustline.
+    #[serde(skip)]
+    pub(super) document_count: u64,
+    /// The trustline of the payment that records it, if its dismissal has not followed yet.
+    #[serde(skip)]
+    pub recording_trustline: Option<TrustlineId>,
+    /// What the payments on all trustlines leave of its row, if that is listed several times.
+    #[serde(skip)]
+    unrecorded_amount: Option<Amount>,
 }
 
 /// Returns the text of a pending credit with `cause`, and with the `reference` of its row if the peer may read that.
@@ -80,6 +93,15 @@ pub(super) fn format_text(cause: &str, reference: Option<&String>) -> String {
     let text = reference.map_or(cause.into(), |reference| format!("{cause}{TEXT_SEPARATOR}{reference}"));
     let text = text.replace(char::is_control, " ");
     text[..text.floor_char_boundary(MAX_TEXT_BYTES)].into()
+}
+
+/// Does the same, and keeps the `announcement` that `reference` quotes although that is cut or has another spelling.
+pub(super) fn format_row_text(cause: &str, reference: Option<&str>, announcement: Option<&str>) -> String {
+    let text = format_text(cause, reference.map(String::from).as_ref());
+    match reference.zip(announcement).filter(|(_, number)| !text.contains(number)) {
+        Some((reference, number)) => format_text(cause, Some(&format!("{number}, {reference}"))),
+        None => text,
+    }
 }
 
 /// Returns the cause and the reference in a result of [`format_text`].
@@ -129,6 +151,9 @@ impl Transfer {
             message: message.into(),
             credit: credit.clone(),
             ledger_version: view.ledger_version,
+            document_count: view.state.head.entry_count + view.queued_documents.len() as u64,
+            recording_trustline: None,
+            unrecorded_amount: None,
         }
     }
 
@@ -143,7 +168,8 @@ impl Transfer {
             view.read(logs, |account| {
                 account.visit_transfers(|transfer| found = found.take().or((transfer.id == id).then_some(transfer)))
             })?;
-            if let Some(transfer) = found {
+            if let Some(mut transfer) = found {
+                transfer.read_payments(views, logs)?;
                 return Ok((view, transfer));
             }
         }
@@ -153,6 +179,69 @@ impl Transfer {
             }
         }
         Err(PaymentError::UnknownTransfer(id.into()))
+    }
+
+    /// Reads what the payments on all `views` record of its row, whose documents share the prefix of their numbers.
+    fn read_payments(&mut self, views: &[AccountView], logs: &impl LogReader) -> Result<(), PaymentError> {
+        let prefix = split_number(&self.number).map_or(&*self.number, |(prefix, ..)| prefix).to_owned();
+        let (mut payments, mut questions, mut row_count) = (BTreeMap::new(), BTreeMap::new(), 1);
+        for view in views {
+            view.read(logs, |account| {
+                let mut list_documents = |kind| {
+                    let numbers = account.list_own_numbers(kind, &prefix, usize::MAX);
+                    Vec::from_iter(numbers.iter().filter_map(|number| account.find_own_document(kind, number)))
+                };
+                let [own_payments, credits] =
+                    [DocumentKind::Payment, DocumentKind::PendingCredit].map(&mut list_documents);
+                // An owner may type one reference for several firms.
+                let has_number = |documents: &[Document]| documents.iter().any(|other| other.number == self.number);
+                if has_number(&own_payments)
+                    && !has_number(&credits)
+                    && self.credit.origin != CreditOrigin::TypedPayment
+                {
+                    self.recording_trustline = Some(view.id);
+                }
+                payments.extend(own_payments.into_iter().map(|item| (item.number.clone(), item.get_amount())));
+                let mut rows = BTreeSet::new();
+                for Document { number, body } in credits {
+                    let DocumentBody::PendingCredit(credit) = body else { continue };
+                    let (cause, reference) = split_text(credit.text.as_deref().unwrap_or_default());
+                    let is_shared = cause.starts_with(SHARED_CAUSE) || cause == LATER_INVOICE_CAUSE;
+                    if is_shared || reference.is_none() || is_piece(&number) {
+                        rows.extend((!is_piece(&number)).then(|| number.clone()));
+                        questions.insert(number, (credit.amount, is_shared));
+                    }
+                }
+                row_count = row_count.max(rows.len());
+            })?;
+        }
+        let row_amount = prefix.split(' ').nth(2).and_then(|text| text.parse::<Amount>().ok());
+        let is_shared = questions.contains_key(&self.number) && questions.values().any(|(_, is_shared)| *is_shared);
+        if let Some(row_amount) = row_amount.filter(|_| is_shared && self.currency.is_none()) {
+            // A question has the charges of banks too.
+            let row_amount = questions.values().map(|(amount, _)| *amount).fold(row_amount, Amount::max);
+            let recorded_amount = Amount::sum_capped(questions.keys().filter_map(|number| *payments.get(number)?));
+            self.unrecorded_amount = Some(Amount::sum_capped(vec![row_amount; row_count]) - recorded_amount);
+        }
+        Ok(())
+    }
+
+    /// Counts `payment`, which an earlier request of the same batch has planned.
+    pub fn count_payment(&mut self, payment: &Document) {
+        let get_prefix = |number| split_number(number).map(|(prefix, ..)| prefix);
+        if get_prefix(&payment.number) == get_prefix(&self.number) {
+            self.unrecorded_amount = self.unrecorded_amount.map(|rest| rest - payment.get_amount().unwrap_or_default());
+        }
+    }
+
+    /// Fails unless the owner can record `amount` of it without a confirmation.
+    pub(super) fn check_amount(&self, amount: Amount) -> Result<(), PaymentError> {
+        let limit = match self.unrecorded_amount {
+            _ if self.currency.is_none() && amount > self.amount => format!("{} of", self.amount),
+            Some(rest) if amount > rest => format!("{} that other payments leave of", rest.max(Amount::ZERO)),
+            _ => return Ok(()),
+        };
+        Err(PaymentError::NeedsConfirmation(format!("amount {amount} exceeds the {limit} transfer {}", self.id)))
     }
 
     /// Returns the document that ends it and records nothing.

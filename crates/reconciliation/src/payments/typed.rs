@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use sinbrook_formats::calendar::{deserialize_date, to_protocol_date};
 use sinbrook_formats::import::bank::list_clear_number_keys;
 use sinbrook_formats::numbers::get_number_key;
+use sinbrook_formats::run_references::list_run_references;
 use sinbrook_protocol::ledger::{
     Cause, CreditOrigin, Document, DocumentBody, DocumentKey, DocumentKind, HoldReason, Item, PendingCredit,
     ReleaseTarget, Source,
@@ -17,7 +18,8 @@ use sinbrook_reports::ReportError;
 use utoipa::ToSchema;
 
 use super::classification::SHARED_CAUSE;
-use super::numbers::{CREDIT_LABEL, format_number, format_prefix};
+use super::numbers::{CREDIT_LABEL, format_prefix, split_number};
+use super::pieces::format_piece_number;
 use super::{Account, FirmView, Resolution, Transfer};
 
 /// A credit note of this firm.
@@ -103,7 +105,8 @@ pub enum PaymentError {
 /// The documents of one request.
 #[derive(Clone, Debug)]
 pub struct TypedPlan {
-    /// A document that must directly precede `document`. If it is a question and `document` is refused, dismiss it.
+    /// A document that must directly precede `document`. If the request records a transfer, it is the question about the
+    /// rest, on the trustline of that transfer. Dismiss it if `document` is refused.
     pub leading: Option<Document>,
     /// The document whose result is that of the request.
     pub document: Document,
@@ -133,26 +136,37 @@ impl Account<'_> {
                 request.number = self.find_number(DocumentKind::Payment, &id).ok_or(PaymentError::Resolved(id))?;
                 None
             }
+            Some(Ok(transfer)) if transfer.recording_trustline.is_some_and(|id| id != self.view.id) => {
+                return Err(PaymentError::Resolved(transfer.id));
+            }
             transfer => transfer.transpose()?,
         };
-        if let Some(transfer) = &transfer {
-            self.fill_from_transfer(&mut request, transfer)?;
-        } else {
-            self.match_reference(&mut request)?;
+        match &transfer {
+            Some(transfer) if transfer.recording_trustline.is_some() => request.number = transfer.number.clone(),
+            Some(transfer) => self.fill_from_transfer(&mut request, transfer)?,
+            None => self.match_reference(&mut request)?,
         }
         let (source, is_confirmed) = (self.view.get_source().0, request.decision.is_some());
         let earlier = self.find_own_document(DocumentKind::Payment, &request.number);
+        let pending = self.find_own_document(DocumentKind::PendingCredit, &request.number);
         let is_pending = earlier.is_none()
             && match source {
                 Source::Books => true,
-                _ if is_confirmed || transfer.is_some() => false,
-                Source::Bank => true,
-                Source::Typed => self.find_own_document(DocumentKind::PendingCredit, &request.number).is_some(),
+                _ if transfer.is_some() => false,
+                Source::Bank if !is_confirmed => true,
+                _ if pending.is_none() => false,
+                // A source has taken the money of a pending payment that has ended without a decision.
+                _ if self.find_own_document(DocumentKind::Dismissal, &request.number).is_some() => !is_confirmed,
+                _ => !self.is_open_credit(&request.number),
             };
-        let pending = self.find_own_document(DocumentKind::PendingCredit, &request.number).filter(|_| is_pending);
-        if let Some(earlier) = earlier.or(pending) {
+        let is_repeat = earlier.is_some();
+        if let Some(earlier) = earlier.or(pending.filter(|_| is_pending)) {
             request.amount = request.amount.or(earlier.get_amount());
         } else {
+            if request.announcement.is_none() {
+                let references = list_run_references(&request.number);
+                request.announcement = references.into_iter().find(|number| self.is_open_announcement(number));
+            }
             self.fill_from_announcement(&mut request)?;
             self.check_direction(is_confirmed, "payment")?;
             // The number of a row is fixed, and a pending credit changes no balance.
@@ -172,9 +186,9 @@ impl Account<'_> {
         }
         let body =
             DocumentBody::Transfer { amount, invoices, announcement, value_date: value_date.map(to_protocol_date) };
-        let leading = transfer.filter(|transfer| transfer.trustline_id == self.view.id);
+        let leading = transfer.filter(|_| !is_repeat);
         Ok(TypedPlan {
-            leading: leading.and_then(|transfer| self.build_rest(transfer, amount)),
+            leading: leading.and_then(|transfer| build_rest(transfer, amount)),
             document: Document { number, body },
         })
     }
@@ -185,17 +199,18 @@ impl Account<'_> {
         let (number, pending_number) = (number.trim().to_owned(), format!("credit note {}", get_number_key(&number)));
         let is_booked = self.find_own_document(DocumentKind::CreditNote, &number).is_some();
         // A statement has absorbed it, also if the source has changed since.
-        let statement = self.state.get_account(self.view.side).statements[self.view.side];
-        let is_reported = self.find_own_document(DocumentKind::PendingCredit, &pending_number).is_some_and(|pending| {
-            let day = statement.map(|header| header.posted_through);
-            matches!(pending.body, DocumentBody::PendingCredit(credit) if Some(credit.day) <= day)
-        });
+        let exported_day = self.get_exported_day().map(to_protocol_date);
+        let is_reported = self.find_own_document(DocumentKind::PendingCredit, &pending_number).is_some_and(
+            |pending| matches!(pending.body, DocumentBody::PendingCredit(credit) if Some(credit.day) <= exported_day),
+        );
         self.check_direction(decision.is_some() || is_booked || is_reported, "credit note")?;
         if is_booked || (self.view.get_source().0 != Source::Books && !is_reported) {
             let body = DocumentBody::CreditNote { amount, invoice, issue_date: issue_date.map(to_protocol_date) };
             return Ok(Document { number, body });
         }
-        let day = to_protocol_date(issue_date.unwrap_or(self.get_first_open_day(firm)));
+        // An export that preceded the request may lack it, whatever its date.
+        let open_date = issue_date.filter(|date| Some(*date) > self.view.get_source().1);
+        let day = to_protocol_date(open_date.unwrap_or(self.get_first_open_day(firm)));
         let (invoices, origin) = (Vec::from_iter(invoice), CreditOrigin::CreditNote);
         let credit = PendingCredit { amount, day, invoices, origin, text: None };
         Ok(Document { number: pending_number, body: DocumentBody::PendingCredit(credit) })
@@ -237,21 +252,24 @@ impl Account<'_> {
 
     /// Gives `request` the spelling of an earlier payment with its reference, as `TX-77` for `tx 77`.
     fn match_reference(&mut self, request: &mut PaymentRequest) -> Result<(), PaymentError> {
+        const KINDS: [DocumentKind; 2] = [DocumentKind::Payment, DocumentKind::PendingCredit];
         let list_digits = |number: &str| Vec::from_iter(number.bytes().filter(|byte| (b'1'..=b'9').contains(byte)));
         let (key, digits) = (get_number_key(&request.number), list_digits(&request.number));
         let saved = self.payment_numbers.get_or_insert_with(|| {
             let mut numbers = BTreeMap::<_, Vec<_>>::new();
-            for (number, _) in self.log.list_numbers(self.view.side, DocumentKind::Payment, "", usize::MAX) {
+            for (number, _) in
+                KINDS.iter().flat_map(|kind| self.log.list_numbers(self.view.side, *kind, "", usize::MAX))
+            {
                 numbers.entry(list_digits(&number)).or_default().push(number);
             }
             numbers
         });
         let mut numbers = saved.get(&digits).cloned().unwrap_or_default();
-        let unsaved = self.iter_unsaved().filter(|document| document.get_kind() == DocumentKind::Payment);
+        let unsaved = self.iter_unsaved().filter(|document| KINDS.contains(&document.get_kind()));
         numbers.extend(unsaved.filter(|other| list_digits(&other.number) == digits).map(|other| other.number.clone()));
         numbers.retain(|number| get_number_key(number) == key);
         let Some(number) = numbers.first().filter(|_| !numbers.contains(&request.number)) else { return Ok(()) };
-        let amount = self.find_own_document(DocumentKind::Payment, number).and_then(|earlier| earlier.get_amount());
+        let amount = KINDS.into_iter().find_map(|kind| self.find_own_document(kind, number)?.get_amount());
         if request.amount.is_none() || request.amount == amount {
             request.number.clone_from(number);
         } else if request.decision.is_none() {
@@ -265,11 +283,10 @@ impl Account<'_> {
     fn fill_from_transfer(&mut self, request: &mut PaymentRequest, transfer: &Transfer) -> Result<(), PaymentError> {
         transfer.check_resolution(Resolution::Record)?;
         let amount = transfer.choose_amount(request.amount)?;
-        if transfer.currency.is_none() && amount > transfer.amount && request.decision.is_none() {
-            let message = format!("amount {amount} exceeds the {} of transfer {}", transfer.amount, transfer.id);
-            return Err(PaymentError::NeedsConfirmation(message));
+        if request.decision.is_none() {
+            transfer.check_amount(amount)?;
         }
-        if request.amount.is_none() && request.decision.is_none() && transfer.message == SHARED_CAUSE {
+        if request.amount.is_none() && request.decision.is_none() && transfer.message.starts_with(SHARED_CAUSE) {
             let message = format!("transfer {} is listed for several firms; give this firm's amount", transfer.id);
             return Err(PaymentError::NeedsConfirmation(message));
         }
@@ -288,26 +305,23 @@ impl Account<'_> {
         Ok(())
     }
 
-    /// Returns the question about what `amount` leaves of `transfer`.
-    fn build_rest(&self, transfer: Transfer, amount: Amount) -> Option<Document> {
-        let rest =
-            Some(transfer.credit.amount - amount).filter(|rest| *rest > Amount::ZERO && transfer.currency.is_none())?;
-        let key = format!("{} {} {}", transfer.number, self.state.head.entry_count, self.view.queued_documents.len());
-        let number = format_number(&format_prefix(CREDIT_LABEL, transfer.value_date, rest), self.view.id, &key);
-        let cause = format!("it is what a payment has left of transfer {}", transfer.id);
-        let text = Some(super::format_text(&cause, transfer.is_from_peer.then_some(&transfer.reference)));
-        let credit = PendingCredit { amount: rest, origin: CreditOrigin::UnclearCredit, text, ..transfer.credit };
-        Some(Document { number, body: DocumentBody::PendingCredit(credit) })
-    }
-
     fn find_quoted_announcement(&mut self, text: &str) -> Option<String> {
         let (keys, peer) = (list_clear_number_keys(text), self.view.side.get_opposite());
         let numbers = self.log.list_numbers(peer, DocumentKind::Hold, "", usize::MAX).into_iter();
-        numbers.map(|(number, _)| number).find(|number| {
-            keys.contains(&get_number_key(number))
-                && self.find_announcement(number).is_ok()
-                && self.state.get_hold_amount(peer, number, self.log) > Amount::ZERO
-        })
+        let numbers = numbers.map(|(number, _)| number).filter(|number| keys.contains(&get_number_key(number)));
+        list_run_references(text).into_iter().chain(numbers).find(|number| self.is_open_announcement(number))
+    }
+
+    fn is_open_announcement(&mut self, number: &str) -> bool {
+        self.find_announcement(number).is_ok()
+            && self.state.get_hold_amount(self.view.side.get_opposite(), number, self.log) > Amount::ZERO
+    }
+
+    fn is_open_credit(&mut self, number: &str) -> bool {
+        let (mut is_open, exported_day) = (false, self.get_exported_day().map(to_protocol_date));
+        // An export that is still queued ends it.
+        self.visit_open_credits(|other, credit, _| is_open |= other == number && Some(credit.day) > exported_day);
+        is_open
     }
 
     /// Returns the peer's announcement with `number`, and the sequence number of its entry.
@@ -393,4 +407,18 @@ impl Account<'_> {
         let payment = payment.ok_or(PaymentError::Invalid("no payment since the announcement may record it".into()))?;
         Ok(Document { number: request.number, body: DocumentBody::Acknowledgement { announcement, payment } })
     }
+}
+
+/// Returns the question about what `amount` leaves of `transfer`.
+fn build_rest(transfer: Transfer, amount: Amount) -> Option<Document> {
+    let rest =
+        Some(transfer.credit.amount - amount).filter(|rest| *rest > Amount::ZERO && transfer.currency.is_none())?;
+    let own_prefix = format_prefix(CREDIT_LABEL, transfer.value_date, rest);
+    let prefix = split_number(&transfer.number).map_or(&*own_prefix, |(prefix, ..)| prefix);
+    let key = format!("{} at {}", transfer.number, transfer.document_count);
+    let number = format_piece_number(prefix, transfer.trustline_id, &key);
+    let cause = format!("it is what a payment has left of transfer {}", transfer.id);
+    let text = Some(super::format_text(&cause, transfer.is_from_peer.then_some(&transfer.reference)));
+    let credit = PendingCredit { amount: rest, origin: CreditOrigin::UnclearCredit, text, ..transfer.credit };
+    Some(Document { number, body: DocumentBody::PendingCredit(credit) })
 }

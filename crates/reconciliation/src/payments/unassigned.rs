@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use jiff::civil::Date as CivilDate;
 use serde::{Deserialize, Serialize};
 use sinbrook_formats::calendar::to_protocol_date;
-use sinbrook_formats::import::bank::{BankTransaction, list_clear_number_keys};
+use sinbrook_formats::import::bank::{BankTransaction, list_aliases, list_clear_number_keys};
 use sinbrook_formats::numbers::get_number_key;
 use sinbrook_protocol::ledger::{CreditOrigin, Date, Document, DocumentBody, DocumentKind, PendingCredit, Source};
 use sinbrook_protocol::{Amount, TrustlineId};
@@ -17,11 +17,12 @@ use super::numbers::{CREDIT_LABEL, format_account_suffix, format_number, format_
 const MAX_WAITING_DAYS: i32 = 180;
 /// The most credits that a firm keeps. Each connection to a holder of the recovery record carries all of them.
 const MAX_CREDIT_COUNT: usize = 5_000;
-/// The most numbers that are kept of one text.
-const MAX_NUMBER_COUNT: usize = 64;
+/// A credit counts once for each this many numbers in its text.
+const NUMBERS_PER_CREDIT: usize = 64;
 /// A shorter last part of an invoice's number does not name it.
 const MIN_SHORT_NUMBER_BYTES: usize = 3;
-const CAUSE: &str = "it names an invoice that followed its bank statement, and has another payer";
+pub(super) const LATER_INVOICE_CAUSE: &str =
+    "it names an invoice that followed its bank statement, and has another payer";
 pub(super) const SIMILAR_CAUSE: &str = "another file has a row of this day and amount, which may be this one";
 
 /// A skipped credit whose text has a number.
@@ -47,7 +48,7 @@ impl UnassignedCredit {
         let BankTransaction { value_date, booking_date, amount, charge, .. } = *row;
         let keys = (amount > Amount::ZERO).then(|| BTreeSet::from_iter(list_clear_number_keys(&row.reference)))?;
         let keys = keys.into_iter().filter(|key| key.contains(char::is_numeric));
-        let (number_keys, account) = (BTreeSet::from_iter(keys.take(MAX_NUMBER_COUNT)), row.account.clone());
+        let (number_keys, account) = (BTreeSet::from_iter(keys), row.account.clone());
         number_keys.first()?;
         Some(Self {
             value_date,
@@ -68,8 +69,12 @@ pub fn limit_unassigned_credits(credits: &mut BTreeMap<String, UnassignedCredit>
     let is_recent = |day: CivilDate, day_count| to_protocol_date(day).add_days(day_count) >= today;
     credits.retain(|_, credit| is_recent(credit.value_date, 2 * MAX_WAITING_DAYS));
     let oldest = BTreeSet::from_iter(credits.iter().map(|(key, credit)| (credit.value_date, key.clone())));
-    let excess = oldest.into_iter().take(credits.len().saturating_sub(MAX_CREDIT_COUNT));
-    let days = excess.filter_map(|(_, key)| Some(credits.remove(&key)?.value_date));
+    let mut count = 0;
+    let excess = Vec::from_iter(oldest.into_iter().rev().skip_while(|(_, key)| {
+        count += credits[key].number_keys.len().div_ceil(NUMBERS_PER_CREDIT);
+        count <= MAX_CREDIT_COUNT
+    }));
+    let days = excess.into_iter().filter_map(|(_, key)| Some(credits.remove(&key)?.value_date));
     days.max().filter(|day| is_recent(*day, MAX_WAITING_DAYS))
 }
 
@@ -101,9 +106,9 @@ impl WaitingCredits {
         has_document: impl Fn(DocumentKind, &str) -> bool,
     ) -> Vec<Document> {
         let Some(invoice) = document.get_invoice().filter(|_| !self.credits.is_empty()) else { return Vec::new() };
-        let key = get_number_key(&document.number);
-        let last_part = key.rsplit_once(' ').map(|(_, part)| part).filter(|part| part.len() >= MIN_SHORT_NUMBER_BYTES);
-        let indexes = [Some(&*key), last_part].into_iter().filter_map(|key| self.indexes_by_key.get(key?)).flatten();
+        let aliases = list_aliases(&document.number).into_iter().filter(|alias| alias.len() >= MIN_SHORT_NUMBER_BYTES);
+        let keys = aliases.chain([get_number_key(&document.number)]);
+        let indexes = keys.filter_map(|key| self.indexes_by_key.get(&key)).flatten();
         let mut prefixes = BTreeSet::new();
         let ask_about = |index: &usize| {
             let (row_key, credit) = &self.credits[*index];
@@ -115,7 +120,10 @@ impl WaitingCredits {
                 || [DocumentKind::PendingCredit, DocumentKind::Payment].iter().any(|&kind| has_document(kind, &number));
             let (amount, cause) = match &credit.foreign_cause {
                 Some(cause) => (invoice.amount, cause.as_str()),
-                None => (credit.amount + credit.charge, if prefixes.insert(prefix) { CAUSE } else { SIMILAR_CAUSE }),
+                None => (
+                    credit.amount + credit.charge,
+                    if prefixes.insert(prefix) { LATER_INVOICE_CAUSE } else { SIMILAR_CAUSE },
+                ),
             };
             // The export that covers its day has the money, so nobody is asked.
             let origin = if source == Source::Books { CreditOrigin::BankCredit } else { CreditOrigin::UnclearCredit };

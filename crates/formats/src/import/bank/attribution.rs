@@ -1,6 +1,6 @@
 //! Finds the documents that a bank transaction names. Only identifiers count: no amount is compared.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::convert::Infallible;
 use std::hash::{BuildHasher, RandomState};
 
@@ -9,11 +9,8 @@ use sinbrook_protocol::{Amount, LinkId};
 use super::statement::BankTransaction;
 use super::text::{Confidence, find_numbers, list_clear_number_keys, list_number_keys};
 use crate::numbers::get_number_key;
-use crate::run_references::is_run_reference;
+use crate::run_references::list_run_references;
 use crate::table::normalize_keyword;
-
-/// The most documents with look-alike numbers that one phrase names.
-const MAX_CANDIDATE_COUNT: usize = 10;
 
 /// The kinds of documents that the text of a transaction can name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -60,7 +57,8 @@ impl NumberIndex {
     pub fn new<'a>(transactions: impl Iterator<Item = &'a BankTransaction>) -> Self {
         let hasher = RandomState::new();
         let texts = transactions.flat_map(|transaction| [&transaction.reference, &transaction.other_text]);
-        let phrase_hashes = texts.flat_map(|text| list_number_keys(text)).map(|key| hasher.hash_one(key)).collect();
+        let keys = texts.flat_map(|text| list_number_keys(text).into_iter().chain(list_run_keys(text)));
+        let phrase_hashes = keys.map(|key| hasher.hash_one(key)).collect();
         Self { hasher, phrase_hashes, by_key: HashMap::new(), kinds: HashSet::new(), by_alias: HashMap::new() }
     }
 
@@ -110,6 +108,13 @@ impl NumberIndex {
         invoices.filter(|invoice| identities.insert((invoice.link, &invoice.number))).collect()
     }
 
+    /// Returns whether the text of `transaction` names an invoice of `kind` on `link` by a number that has letters or a
+    /// label, or is the whole text.
+    pub fn has_clear_number(&self, transaction: &BankTransaction, kind: NumberKind, link: LinkId) -> bool {
+        let named = self.find_in_text(&transaction.reference, kind, Some(link));
+        named.iter().any(|(invoice, confidence)| invoice.link == link && *confidence == Confidence::High)
+    }
+
     fn find_in_text(
         &self,
         text: &str,
@@ -126,8 +131,7 @@ impl NumberIndex {
                     matches.retain(|invoice| invoice.is_open);
                 }
                 if !matches.is_empty() {
-                    let matches = matches.into_iter().take(MAX_CANDIDATE_COUNT);
-                    return Ok(matches.map(|invoice| (invoice, is_own, is_alias)).collect());
+                    return Ok(matches.into_iter().map(|invoice| (invoice, is_own, is_alias)).collect());
                 }
             }
             Ok(Vec::new())
@@ -148,6 +152,14 @@ impl NumberIndex {
         found.into_iter().filter(is_plausible).map(|((invoice, ..), confidence)| (invoice, confidence)).collect()
     }
 
+    /// Returns the announcements of `kind` whose run's references `transaction` has, on any trustline.
+    pub fn find_run_announcements(&self, transaction: &BankTransaction, kind: NumberKind) -> Vec<&KnownNumber> {
+        let texts = [&transaction.reference, &transaction.other_text].into_iter();
+        let keys = texts.filter(|_| self.kinds.contains(&kind)).flat_map(|text| list_run_keys(text));
+        let documents = BTreeSet::from_iter(keys).into_iter().filter_map(|key| self.by_key.get(&key)).flatten();
+        documents.filter(|document| document.kind == kind).collect()
+    }
+
     /// Returns the announcements of `kind` that `transaction` quotes. Only one with letters and digits can be on another
     /// trustline than `party_link`, and only if that is unknown.
     pub fn find_announcements(
@@ -161,20 +173,26 @@ impl NumberIndex {
         }
         let is_distinctive = |number: &str| number.contains(char::is_alphabetic) && number.contains(char::is_numeric);
         let is_match = |document: &&KnownNumber| {
-            let is_unique = document.is_open && is_distinctive(&document.number) || is_run_reference(&document.number);
+            let is_unique = document.is_open && is_distinctive(&document.number);
             document.kind == kind && party_link.map_or(is_unique, |link| link == document.link)
         };
         let keys = list_clear_number_keys(&transaction.reference);
         let mut matches = Vec::from_iter(keys.iter().filter_map(|key| self.by_key.get(key)).flatten().filter(is_match));
+        let runs = self.find_run_announcements(transaction, kind).into_iter();
+        matches.extend(runs.filter(|document| party_link.is_none_or(|link| link == document.link)));
         matches.sort_by_key(|document| (!document.is_open, document.link, &document.number));
-        matches.truncate(MAX_CANDIDATE_COUNT);
+        matches.dedup();
         matches
     }
 }
 
+fn list_run_keys(text: &str) -> impl Iterator<Item = String> {
+    list_run_references(text).into_iter().map(|reference| get_number_key(&reference))
+}
+
 /// Returns the other keys by which a text may name the invoice with `number`, as `417` and `INV20270417` name
 /// `INV-2027-0417`.
-fn list_aliases(number: &str) -> Vec<String> {
+pub fn list_aliases(number: &str) -> Vec<String> {
     let key = get_number_key(number);
     let last_part = key.rsplit(' ').next().filter(|part| part.bytes().all(|byte| byte.is_ascii_digit()));
     let mut aliases = vec![get_number_key(&normalize_keyword(number))];

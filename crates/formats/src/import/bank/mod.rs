@@ -8,6 +8,8 @@ mod csv;
 mod direction;
 #[cfg(test)]
 mod evidence_tests;
+#[cfg(test)]
+mod party_tests;
 mod payers;
 #[cfg(test)]
 mod spelling_tests;
@@ -19,7 +21,7 @@ mod text;
 mod unknown_columns;
 mod written_amount;
 
-pub use attribution::{KnownNumber, NumberIndex, NumberKind};
+pub use attribution::{KnownNumber, NumberIndex, NumberKind, list_aliases};
 pub use payers::{Payer, PayerIndex};
 pub use statement::{BankLayout, BankStatement, BankTransaction, is_iban};
 pub use text::list_clear_number_keys;

@@ -1,6 +1,6 @@
 //! Finds the peer that a bank names in its own spelling, with an address, or only in part.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use sinbrook_protocol::LinkId;
 use unicode_normalization::UnicodeNormalization;
@@ -19,21 +19,64 @@ const TRANSLITERATIONS: [(char, [&str; 2]); 12] = [
 ];
 /// Banks keep at least 18 characters of a name, of which some are spaces.
 const MIN_TRUNCATED_LENGTH: usize = 14;
-/// The most peers that a truncated name is attributed to.
-const MAX_CANDIDATE_COUNT: usize = 10;
+/// The most words of a peer's name that are looked for in a text.
+const MAX_NAME_WORD_COUNT: usize = 8;
+/// The words that a bank puts directly before a name, beside the labels of transfers and numbers.
+const PARTY_LABELS: [&str; 13] = [
+    "from",
+    "to",
+    "by",
+    "credit",
+    "debit",
+    "deposit",
+    "sepa",
+    "bacs",
+    "ach",
+    "fpi",
+    "fpo",
+    "gutschrift",
+    "lastschrift",
+];
 
 /// The trustlines whose peer may be the other party of a transaction.
+#[derive(Default)]
 pub struct Payer {
     /// The trustlines that the payer can have.
     pub links: Vec<LinkId>,
-    /// The name is only like those of the peers.
-    is_approximate: bool,
+    /// The name is only like those of the peers, or only contains one.
+    pub is_approximate: bool,
 }
 
 impl Payer {
+    /// Returns the party that is certainly the peer of `link`.
+    pub fn from_link(link: LinkId) -> Self {
+        Self { links: vec![link], is_approximate: false }
+    }
+
     /// Returns the trustline of the peer that the other party certainly is.
     pub fn get_link(&self) -> Option<LinkId> {
         self.links.first().copied().filter(|_| self.links.len() == 1 && !self.is_approximate)
+    }
+}
+
+/// A word of a text that may contain a name.
+struct Word {
+    keyword: String,
+    /// A separator or the start of the text precedes it.
+    follows_separator: bool,
+}
+
+impl Word {
+    /// Returns whether it is a number or a label, and so ends an adjacent name.
+    fn is_delimiter(&self) -> bool {
+        let labels = [&VOCABULARY.words.transfer_labels, &VOCABULARY.words.number_prefixes];
+        self.keyword.contains(char::is_numeric)
+            || PARTY_LABELS.contains(&&*self.keyword)
+            || labels.iter().any(|labels| labels.find_index(&self.keyword).is_some())
+    }
+
+    fn is_legal_form(&self) -> bool {
+        VOCABULARY.words.legal_forms.find_index(&self.keyword).is_some()
     }
 }
 
@@ -44,6 +87,8 @@ pub struct PayerIndex {
     transliterated_names: CounterpartyIndex,
     /// By the letters and digits of each transliteration, and by its [`sort_words`].
     approximate_names: BTreeMap<String, BTreeSet<LinkId>>,
+    /// By the letters and digits of each transliteration without its legal form.
+    base_names: HashMap<String, BTreeSet<LinkId>>,
 }
 
 impl PayerIndex {
@@ -58,52 +103,110 @@ impl PayerIndex {
             for key in [normalize_keyword(&spelling), sort_words(&spelling)].into_iter().filter(|key| !key.is_empty()) {
                 self.approximate_names.entry(key).or_default().insert(link);
             }
+            let mut words = split_words(&spelling);
+            while words.len() > 1 && words.pop_if(|word| word.is_legal_form()).is_some() {}
+            self.base_names.entry(words.into_iter().map(|word| word.keyword).collect()).or_default().insert(link);
         }
     }
 
     /// Returns the peers that `transaction` names.
     pub fn find_payer(&self, transaction: &BankTransaction) -> Payer {
         let BankTransaction { counterparty, other_names, reference, .. } = transaction;
-        let names: Vec<_> = [counterparty].into_iter().chain(other_names).cloned().collect();
-        let text = if counterparty.is_empty() { reference } else { counterparty };
+        let names = Vec::from_iter([counterparty].into_iter().chain(other_names).filter(|name| !name.is_empty()));
+        let mut links = BTreeSet::new();
+        for (index, name) in names.iter().enumerate() {
+            let payer = self.find_party(name, true);
+            // A peer may pay on behalf of the firm that an earlier name states.
+            if !payer.is_approximate && links.is_empty() && (index == 0 || transaction.is_anonymous()) {
+                return payer;
+            }
+            links.extend(payer.links);
+        }
+        if counterparty.is_empty() {
+            let payer = self.find_party(reference, false);
+            if links.is_empty() {
+                return payer;
+            }
+            links.extend(payer.links);
+        }
+        Payer { links: links.into_iter().collect(), is_approximate: true }
+    }
+
+    /// Returns the peers that `text` names. If it `is_name`, only an address may follow the name of a certain party.
+    fn find_party(&self, text: &str, is_name: bool) -> Payer {
+        let build_payer = |links: BTreeSet<_>, is_approximate| Payer { links: Vec::from_iter(links), is_approximate };
         // A bank may join the lines of a name and an address.
         let mut spaced_text = String::new();
-        for character in text.chars() {
-            spaced_text.extend((character.is_uppercase() && spaced_text.ends_with(char::is_lowercase)).then_some(' '));
-            spaced_text.push(if "/:+,;*-".contains(character) { ' ' } else { character });
+        for (index, character) in text.char_indices() {
+            let is_capital = character.is_uppercase() && text[index..].chars().nth(1).is_some_and(char::is_lowercase);
+            spaced_text.extend((is_capital && spaced_text.ends_with(char::is_alphabetic)).then_some(','));
+            spaced_text.push(character);
         }
-        let texts = [text.clone(), spaced_text];
-        if let Some(links) = find_links(&self.exact_names, &names, &texts) {
-            return Payer { links, is_approximate: false };
-        }
-        let [names, texts] =
-            [&names[..], &texts].map(|texts| Vec::from_iter(texts.iter().flat_map(|text| transliterate_name(text))));
-        match find_links(&self.transliterated_names, &names, &texts) {
-            Some(links) => Payer { links, is_approximate: false },
-            None => {
-                let links = names.iter().find_map(|name| self.find_approximate_links(name));
-                Payer { links: links.unwrap_or_default(), is_approximate: true }
+        let (mut exact_links, mut other_links) = Default::default();
+        if is_name {
+            let names = transliterate_name(text);
+            let transliterated = names.iter().map(|name| self.transliterated_names.find_links(name, &[]));
+            let mut matches = [self.exact_names.find_links(text, &[])].into_iter().chain(transliterated);
+            if let Some(links) = matches.find(|links| !links.is_empty()) {
+                return build_payer(links, false);
             }
+            other_links = names.iter().flat_map(|name| self.find_approximate_links(name)).collect();
+        }
+        for spelling in transliterate_name(&spaced_text) {
+            self.find_contained_names(&split_words(&spelling), is_name, [&mut exact_links, &mut other_links]);
+        }
+        if exact_links.is_empty() { build_payer(other_links, true) } else { build_payer(exact_links, false) }
+    }
+
+    /// Adds the peers whose names `words` contain. A name is exact if it has several words and a delimiter at both ends, so
+    /// `Weber GmbH` is exact in `Weber GmbH Hauptstr. 1`, but not in `Anna Weber` or `Weber Catering AG`.
+    fn find_contained_names(
+        &self,
+        words: &[Word],
+        is_name: bool,
+        [exact_links, other_links]: [&mut BTreeSet<LinkId>; 2],
+    ) {
+        for start in 0..words.len() {
+            let (mut key, mut longest_links) = (String::new(), BTreeSet::new());
+            for (index, word) in words.iter().enumerate().skip(start).take(MAX_NAME_WORD_COUNT) {
+                key += &word.keyword;
+                let Some(links) = self.base_names.get(&key) else { continue };
+                other_links.extend(links);
+                let end = index + 1 + words[index + 1..].iter().take_while(|word| word.is_legal_form()).count();
+                let has_start =
+                    start == 0 || !is_name && (words[start].follows_separator || words[start - 1].is_delimiter());
+                let has_end =
+                    end > index + 1 || words.get(end).is_none_or(|next| next.follows_separator || next.is_delimiter());
+                if has_start && has_end && (end - start > 1 || words.len() == 1) {
+                    let name = Vec::from_iter(words[start..end].iter().map(|word| &*word.keyword)).join(" ");
+                    longest_links = &self.transliterated_names.find_links(&name, &[]) & links;
+                }
+            }
+            exact_links.extend(longest_links);
         }
     }
 
     /// Returns the trustlines whose peer's name has the words of `name` in another order, or starts with it.
-    fn find_approximate_links(&self, name: &str) -> Option<Vec<LinkId>> {
+    fn find_approximate_links(&self, name: &str) -> BTreeSet<LinkId> {
         let prefix = normalize_keyword(name);
         let is_truncated =
             |(other, _): &(&String, _)| prefix.len() >= MIN_TRUNCATED_LENGTH && other.starts_with(&prefix);
         let longer_names = self.approximate_names.range(prefix.clone()..).take_while(is_truncated);
         let matches =
             self.approximate_names.get(&sort_words(name)).into_iter().chain(longer_names.map(|(_, links)| links));
-        let links: BTreeSet<_> = matches.flatten().copied().take(MAX_CANDIDATE_COUNT).collect();
-        (!links.is_empty()).then(|| links.into_iter().collect())
+        matches.flatten().copied().collect()
     }
 }
 
-/// Returns the trustlines of the first of `names` that has any, or else that of a peer whose name one of `texts` contains.
-fn find_links(index: &CounterpartyIndex, names: &[String], texts: &[String]) -> Option<Vec<LinkId>> {
-    let links = names.iter().map(|name| index.find_links(name, &[])).find(|links| !links.is_empty());
-    links.map(Vec::from_iter).or_else(|| Some(vec![texts.iter().find_map(|text| index.find_link_in_text(text))?]))
+/// Splits `text` at white space, hyphens and separators.
+fn split_words(text: &str) -> Vec<Word> {
+    let text = text.replace(" - ", ",");
+    let split_field = |field: &str| {
+        let keywords = field.split(|character: char| character.is_whitespace() || "-+".contains(character));
+        let keywords = keywords.map(normalize_keyword).filter(|keyword| !keyword.is_empty()).enumerate();
+        Vec::from_iter(keywords.map(|(index, keyword)| Word { keyword, follows_separator: index == 0 }))
+    };
+    text.split(['/', ':', ',', ';', '*', '\n']).flat_map(split_field).collect()
 }
 
 /// Returns the distinct lowercase transliterations of `name`.

@@ -1,5 +1,6 @@
 //! Runs scripts against the planners and the real ledger, without a node.
 
+mod attribution;
 mod bills;
 mod scenarios;
 
@@ -38,6 +39,7 @@ struct Mill {
     /// The rules of new entries.
     rules: EntryRules,
     unassigned_credits: BTreeMap<String, UnassignedCredit>,
+    peer_names: [String; 2],
 }
 
 impl LogReader for Mill {
@@ -60,7 +62,8 @@ impl Mill {
         let firm = FirmView { source, bank_from, bank_posted_through, currency: "EUR".into(), today: parse_day("15") };
         let logs = [1, 2].map(|id| MemoryLog::new(TrustlineId([id; 16])));
         let logs = RefCell::new(logs.into());
-        let mill = Self { firm, logs, document_limit: None, ledger_version: 7, rules, unassigned_credits };
+        let peer_names = PEER_NAMES.map(String::from);
+        let mill = Self { firm, logs, document_limit: None, ledger_version: 7, rules, unassigned_credits, peer_names };
         for (index, side) in [0, 1].into_iter().flat_map(|index| Side::ALL.map(|side| (index, side))) {
             let profile = Profile { name: "Firm".into(), currency: "EUR".into(), ..Profile::default() };
             let body = DocumentBody::build_opening(profile, build_terms(None));
@@ -94,7 +97,7 @@ impl Mill {
             link: LinkId(index.into()),
             id: TrustlineId([index + 1; 16]),
             side: OWN_SIDE,
-            peer_name: PEER_NAMES[usize::from(index)].into(),
+            peer_name: self.peer_names[usize::from(index)].clone(),
             account_code: None,
             has_caught_up: true,
             ledger_version: self.ledger_version,
@@ -140,10 +143,13 @@ impl Mill {
         let views = self.list_views();
         request["trustline_id"] = json!(views[index].id);
         let request: PaymentRequest = serde_json::from_value(request).unwrap();
-        let transfer = request.transfer.as_ref().map(|id| Ok(Transfer::find(&views, self, id)?.1));
+        let found = request.transfer.as_ref().map(|id| Transfer::find(&views, self, id));
+        let leading_index = found.iter().flatten().next().map_or(index, |(view, _)| view.link.get_index());
+        let transfer = found.map(|found| Ok(found?.1));
         let plan = views[index].read(self, |account| account.plan_payment(&self.firm, &request, transfer)).unwrap();
         let TypedPlan { leading, document } = plan.map_err(|error| error.to_string())?;
-        leading.into_iter().chain([document]).try_for_each(|document| self.issue_document(index, OWN_SIDE, document))
+        leading.into_iter().try_for_each(|document| self.issue_document(leading_index, OWN_SIDE, document))?;
+        self.issue_document(index, OWN_SIDE, document)
     }
 
     /// Issues `document`, which posts `day`, as the service does.
@@ -179,6 +185,34 @@ impl Mill {
                     OWN_SIDE,
                     Statement::build_documents(day, header, Vec::new()).unwrap().remove(0),
                 );
+            }
+            ["name"] => {
+                self.peer_names[index] = files.into();
+                return Ok(());
+            }
+            ["today", day] => {
+                self.firm.today = parse_day(day);
+                return Ok(());
+            }
+            // The dismissal of the transfer has not followed yet.
+            ["move", amount] => {
+                let transfer = self.list_transfers().into_iter().max_by_key(|transfer| transfer.amount).unwrap();
+                return self.type_payment(index, json!({"number": "R", "transfer": transfer.id, "amount": amount}));
+            }
+            ["dismiss-largest"] => {
+                let transfer = self.list_transfers().into_iter().max_by_key(|transfer| transfer.amount).unwrap();
+                return self.issue_document(index, OWN_SIDE, transfer.build_dismissal());
+            }
+            ["peer-confirm", number, amount] => {
+                let (amount, announcement) = (parse_amount(amount), Some(number.into()));
+                let body = DocumentBody::Transfer { amount, invoices: Vec::new(), announcement, value_date: None };
+                (OWN_SIDE.get_opposite(), number, body)
+            }
+            ["open", invoice, amount] => {
+                let find_invoice = |account: &mut Account| account.state.find_invoice(OWN_SIDE, invoice, account.log);
+                let item = self.list_views()[index].read(self, find_invoice).unwrap();
+                let remainder = item.map(|item| item.remainder).unwrap_or_default();
+                return if remainder == parse_amount(amount) { Ok(()) } else { Err(format!("{remainder} is open")) };
             }
             ["kill-after", count] => {
                 self.document_limit = count.parse().ok();

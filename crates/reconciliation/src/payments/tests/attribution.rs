@@ -1,0 +1,130 @@
+//! Which trustlines a row reaches, and with how much. The rows are those of `scenarios.rs`.
+
+use super::assert_scenarios;
+
+const RUN: &str = "SBK123456789000001";
+
+#[test]
+#[rustfmt::skip]
+fn books_a_credit_only_for_an_exact_name() {
+    assert_scenarios("name: Weber GmbH; source bank 2; invoice INV-101 1000; invoice M-1 50 @2", &[
+        ("10521: another firm", "import 6 2: 6,Weber Catering AG,750,Order 5512", "1000/250 50/50 ?750"),
+        ("a person", "import 6 2: 6,\"Weber, Anna\",750,INV-101", "1000/250 50/50 ?750"),
+        ("a longer name", "import 6 2: 6,Anna Weber GmbH,750,Flour", "1000/250 50/50 ?750"),
+        ("another legal form", "import 6 2: 6,Weber GmbH & Co. KG,750,Flour", "1000/250 50/50 ?750"),
+        ("only in the text", "import 6 2: 6,,750,Weber Catering AG order 5512", "1000/250 50/50 ?750"),
+        ("two names", "import 6 2: 6,,40,Weber and Baeckerei Mueller share", "1000/960 50/10 ?40 ?40"),
+        ("with an address", "import 6 2: 6,WEBER GMBH HAUPTSTR. 1,750,Flour", "250/250 50/50"),
+        ("joined to an address", "import 6 2: 6,Bäckerei MüllerWeber Strasse 1,50,Flour", "1000/1000"),
+        ("a field of the text", "import 6 2: 6,,750,/NAME/Weber GmbH/REMI/Flour", "250/250 50/50"),
+        ("after a label", "import 6 2: 6,,750,Transfer from Weber GmbH flour", "250/250 50/50"),
+        ("in the text, with its invoice", "import 6 2: 6,,750,GIRO WEBER INV-101", "250/250 50/50"),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn writes_no_debit_to_the_log_of_a_similar_name() {
+    assert_scenarios("name: Weber GmbH; bill 1001 4000; invoice M-1 50 @2", &[
+        ("10522: salary", "import: 6,Anna Weber,-3120,Salary", "-4000/-4000 50/50"),
+        ("with a staff number", "import: 6,Anna Weber,-3120,Salary 1001", "-4000/-4000 50/50"),
+        ("only in the text", "import: 6,,-3120,Salary Anna Weber", "-4000/-4000 50/50"),
+        ("namesake of a customer", "import: 6,Mueller Baeckerei,-3120,Salary", "-4000/-4000 50/50"),
+        ("with its invoice", "import: 6,,-3000,GIRO WEBER INVOICE 1001", "-4000/-1000 50/50"),
+        ("exact", "import: 6,,-3000,Payment to Weber GmbH", "-4000/-1000 50/50"),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn asks_about_a_credit_that_may_refund_a_bill() {
+    assert_scenarios("source bank 2; invoice 1001 200; invoice 5002 1000; bill 1001 300", &[
+        ("10531", "import 5 2: 5,Corner Bakery,200,Invoice 1001; import 6: 6,Corner Bakery,300,Invoice 1001", "700/400 ?300"),
+        ("by its word", "import 6 2: 6,Corner Bakery,200,Refund of invoice 1001", "900/700 ?200"),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn prefers_the_reference_of_a_run_to_names_and_numbers() {
+    let setup = format!("invoice 41 500; invoice 42 1000; invoice 43 1500 @2; announce {RUN} 1200 41 42; source bank 2");
+    let import = |row: &str| format!("import 6 2: 6,{row}; open 41 0; open 42 300");
+    let wrapped = format!("{} {}", RUN[..9].to_lowercase(), &RUN[9..]);
+    assert_scenarios(&setup, &[
+        ("10403: another peer holds the account", &[import(&format!("Bäckerei Müller,1200,{RUN}")), import(&format!("Bäckerei Müller,1200,{RUN}"))].join("; "), "300/300 1500/1500"),
+        ("10404: short numbers", &import(&format!("Corner Bakery,1200,\"{RUN} 41, 42\"")), "300/300 1500/1500"),
+        ("number of another trustline", &import(&format!("Holding,1200,{RUN} Invoice 43")), "300/300 1500/1500"),
+        ("wrapped", &import(&format!("Holding,1200,{wrapped}")), "300/300 1500/1500"),
+    ]);
+    assert_scenarios(setup.trim_end_matches("; source bank 2"), &[
+        ("10416: long text", &format!("import: 6,Corner Bakery,1200,{}{RUN}; record", "word ".repeat(40)), "300/300 1500/1500"),
+        ("11307: typed", &format!("pay {RUN} 1200; open 41 0; confirm {RUN}"), "300/300 1500/1500"),
+    ]);
+    assert_scenarios(&format!("bill M-1 400; bill M-2 1500 @2; own-announce {RUN} 400 M-1"), &[
+        ("another supplier holds the account", &format!("import: 9,Bäckerei Müller,-400,{RUN}"), "-400/0 -1500/-1500"),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn skips_a_debit_only_if_an_announcement_has_its_money() {
+    assert_scenarios("bill M-1 400; bill M-2 1000; own-announce T-77 400 M-1", &[
+        ("10509: another amount", "import: 9,Corner Bakery,-600,T-77 M-2", "-1400/-400"),
+        ("sent twice", "import: 8,Corner Bakery,-400,T-77 / 9,Corner Bakery,-400,T-77", "-1400/-600"),
+        ("overlapping files", "import: 9,Corner Bakery,-400,T-77 + 9,Corner Bakery,-400,T-77", "-1400/-1000"),
+        ("after its confirmation", "peer-confirm T-77 400; import: 9,Corner Bakery,-400,T-77", "-1000/-1000"),
+        ("10424: copied later", "peer-confirm T-77 400; today 25; import: Date,Name,Amount,Text\n2027-01-22,Corner Bakery,-400,T-77", "-1000/-600"),
+    ]);
+    assert_scenarios("invoice INV-1 1000; pay P 1000 INV-1", &[
+        ("10526: return on an attested day", "posted-through 8; import: 6,Corner Bakery,-1000,Return INV-1", "0/0 ?-1000"),
+        ("return on an exported day", "empty-export 8; source typed; import: 6,Corner Bakery,-1000,Return INV-1", "0/0"),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn lists_and_records_each_cent_of_a_row_once() {
+    assert_scenarios("source bank 2; invoice INV-1 1100; invoice INV-2 900 @2", &[
+        ("10512: more than it names", "import 6 2: 6,Holding,2500,INV-1 INV-2", "1100/0 900/0 ?1600 ?1400"),
+        ("10542: twice", "import 6 2: 6,Holding,900,INV-1 INV-2; record 900; record 900 @2 fails other payments leave", "200/200 900/0 ?900"),
+        ("through a rest", "import 6 2: 6,Holding,900,INV-1 INV-2; record 500; record 400 @2; record fails other payments leave", "600/200 500/0 ?400 ?500"),
+        ("two equal rows", "import 6 2: 6,Holding,400,INV-1 INV-2 / 6,Holding,400,INV-1 INV-2; record 400; record 400 @2", "700/300 500/100 ?400 ?400"),
+        ("equal rows of two firms", "import 6 2: 6,Holding,400,INV-1 / 6,Holding,400,INV-2; record; record @2", "700/700 500/500"),
+        ("10501, 10536: for another firm", "import 6 2: 6,Holding,1000,INV-1; move 400 @2; move 400 @2; move 400 fails resolved; open INV-2 500 @2; dismiss-largest", "1100/500 500/500 ?600"),
+    ]);
+    assert_scenarios("import: 6,Holding,900,INV20270417 INV20270418", &[
+        ("10513: no hyphens", "invoice INV-2027-0417 1000", "1000/100 ?900"),
+        ("later invoices of two firms", "invoice INV-2027-0417 900; invoice INV-2027-0418 900 @2; record; record @2 fails other payments leave", "0/0 900/0 ?900"),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn counts_each_of_many_named_invoices() {
+    let numbers = Vec::from_iter((1..=220).map(|index| format!("INV-{index}")));
+    let issue_all = |command| String::from_iter(numbers.iter().map(|number| format!("; {command} {number} 10")));
+    let row = format!("6,Corner Bakery,2200,{}", numbers.join(" "));
+    let (import, check) = (format!("import 6 2: {row}"), "open OLD-1 500; open INV-220 0");
+    assert_scenarios(&format!("source bank 2; invoice OLD-1 500{}", issue_all("invoice")), &[
+        ("11103", &format!("{import}; {import}; {check}"), "500/500"),
+        ("pending first", &format!("import: {row}; {import}; {check}"), "500/500"),
+        ("killed", &format!("kill-after 1; {import}; {import}; {check}"), "500/500"),
+    ]);
+    assert_scenarios(&format!("import: {}", row.replace("Corner Bakery", "Holding")), &[
+        ("a skipped credit", "invoice INV-99 3000", "3000/800 ?2200"),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn keeps_a_typed_payment_across_a_change_of_the_source() {
+    assert_scenarios("invoice INV-1 1000; source books; pay! TX-77 300 INV-1", &[
+        ("10505: attested", "source typed; posted-through 15; record; pay! TX-77 300 INV-1", "700/700"),
+        ("entered again", "source typed; pay TX-77 300 INV-1; posted-through 15", "700/700"),
+        ("11205: exported", "empty-export 15; source typed; pay! TX-77 300 INV-1; pay! tx77 300 INV-1", "0/0"),
+    ]);
+    assert_scenarios("source bank 2; invoice INV-1 1000; pay TX-77 300 INV-1", &[
+        ("from bank", "source typed; posted-through 15", "1000/700 ?300"),
+        ("a question already", "import 15 2: 6,Landlord,-5,A; source typed; today 16; posted-through 16", "1000/700 ?300"),
+    ]);
+}
