@@ -1,4 +1,3 @@
-# Expected failure: bug 10514
 """A firm answers --collected-customers all, because it factors all invoices. A customer that connects later is neither asked about nor switched off,
 so its factored invoice is set off. The control connects that customer before the answer."""
 

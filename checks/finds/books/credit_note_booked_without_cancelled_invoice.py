@@ -1,4 +1,3 @@
-# Expected failure: bug 10519
 """With the source bank, an invoice is issued and fully credited between two imports. The sales list skips the invoice but books its credit note,
 so the other invoices fall by that amount. The control imports the invoice once before it is credited."""
 

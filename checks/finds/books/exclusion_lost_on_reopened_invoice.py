@@ -1,4 +1,3 @@
-# Expected failure: bug 10508
 """A payment is returned, and the next export lists its invoice as open again with a collection agency as payee. The import reports an exclusion
 but applies it to the closed invoice, so the invoice is set off after the approval. The control's export shows the payee one export later."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10528
 """With the source books, an invoice is posted at its open 600 after a part payment of 400, and the 600 are set off. The customer's bank statement
 with that part payment then shows 400 as paid twice. The control imports the statement before the set-off."""
 

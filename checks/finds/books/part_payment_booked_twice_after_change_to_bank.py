@@ -1,4 +1,3 @@
-# Expected failure: bug 10523
 """With the source books, a sales list posts a new invoice at its open amount. After the documented change to bank, the bank statement books its
 part payment again, so the debt stays too low. The control imports the sales list after the change."""
 

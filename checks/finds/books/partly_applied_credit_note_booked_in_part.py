@@ -1,4 +1,3 @@
-# Expected failure: bug 10510
 """With the source typed, an invoice is posted at its total, but a credit note of 500 that is partly applied to it only at its open 200. The question
 after the attestation has 100 of the missing 300, so credited debt is set off. The control's credit note is not applied yet."""
 

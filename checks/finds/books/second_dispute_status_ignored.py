@@ -1,4 +1,3 @@
-# Expected failure: bug 10537
 """An invoice's row shows Disputed, is open again and released, and later shows Disputed once more. The second dispute is ignored, and the invoice is set off.
 The control has only the second dispute."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10507
 """An invoice is imported as Disputed and later released. When a later export shows another payee, because it is factored, it is not
 excluded again and is set off. The control never has the dispute."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10541
 """A complete export that is empty or filtered closes all invoices of up to four omitted customers without a concern, so it needs no --yes.
 The control's export lists all customers."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10519
 """With the source typed, an invoice is issued and paid between two imports, so the sales list skips it. Its bank credit is listed, and recording it
 lowers the other invoices. The control imports the invoice once before it is paid."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10502
 """With the source bank, a payment without an invoice number closes the oldest invoice. When the books then void that invoice, its row is skipped
 instead of held, and the invoice that the customer has paid is set off. The control's payment names its invoice."""
 

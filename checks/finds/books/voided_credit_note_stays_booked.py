@@ -1,4 +1,3 @@
-# Expected failure: bug 10526
 """With the source bank, a booked credit note is later voided in the books. Its row is skipped and nothing is held or listed, so the debt stays too low.
 The control's first import already shows it as void."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10304
 """An import has switched set-offs off with a customer whose invoice has a note. The owner also stops set-offs with that customer, and is
 answered `saved`. A clerk's later import with collected_customers=none switches them on, and the two firms' debts are set off for good."""
 

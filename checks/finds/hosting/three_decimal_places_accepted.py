@@ -1,4 +1,3 @@
-# Expected failure: bug 10310
 """Amounts are documented to have at most two decimal places. The API and the command line save "12.500", which is twelve thousand five hundred
 in much of Europe, as 12.50."""
 

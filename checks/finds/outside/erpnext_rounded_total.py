@@ -1,4 +1,3 @@
-# Expected failure: bug 10719
 """An outstanding amount that is the rounded total is posted."""
 
 import driver

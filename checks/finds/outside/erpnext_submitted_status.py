@@ -1,4 +1,3 @@
-# Expected failure: bug 10708
 """An open ERPNext invoice with the status Submitted is not closed as a draft."""
 
 import driver

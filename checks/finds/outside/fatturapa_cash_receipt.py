@@ -1,4 +1,3 @@
-# Expected failure: bug 10710
 """A payment run does not pay a FatturaPA invoice of a cash receipt."""
 
 import driver

@@ -1,4 +1,3 @@
-# Expected failure: bug 10701
 """A FatturaPA credit whose ImportoPagamento is 0.00 lowers the debt."""
 
 import driver

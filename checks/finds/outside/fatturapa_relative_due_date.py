@@ -1,4 +1,3 @@
-# Expected failure: bug 10714
 """A FatturaPA invoice whose due date is relative is not paid early."""
 
 import driver

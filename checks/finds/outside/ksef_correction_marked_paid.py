@@ -1,4 +1,3 @@
-# Expected failure: bug 10703
 """A KSeF correction that is marked as paid by offset stays out of set-offs."""
 
 import driver

@@ -1,4 +1,3 @@
-# Expected failure: bug 10713
 """A KSeF invoice whose due date is relative is not paid early."""
 
 import driver

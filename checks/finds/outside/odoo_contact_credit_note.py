@@ -1,4 +1,3 @@
-# Expected failure: bug 10702
 """A credit note under the name of a customer's contact lowers the debt, or the complete export is refused."""
 
 import driver

@@ -1,4 +1,3 @@
-# Expected failure: bug 10711
 """An open payment without a customer is not skipped in a complete export."""
 
 import driver

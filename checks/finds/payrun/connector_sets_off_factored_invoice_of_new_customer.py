@@ -1,4 +1,3 @@
-# Expected failure: bug 10407
 """A connector is set up with --collected-customers all, and a customer connects afterwards. That customer's factored invoice is set off."""
 
 import time

@@ -1,4 +1,3 @@
-# Expected failure: bug 10426
 """A customer pays 400.00 of 1000.00 before the supplier's weekly export posts that invoice at its open 600.00. The customer's bank debit is deducted from that again, and no later list or run repairs it."""
 
 import driver

@@ -1,4 +1,3 @@
-# Expected failure: bug 10402
 """A supplier declares that a customer's invoices are factored or collected by direct debit. That customer's payment run transfers them to the supplier anyway."""
 
 import driver

@@ -1,4 +1,3 @@
-# Expected failure: bug 10409
 """The customer's own complete list of payables marks one bill as a direct debit and one as disputed. The import accepts both columns, and the payment run transfers both bills."""
 
 import driver

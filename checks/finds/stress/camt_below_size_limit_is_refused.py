@@ -1,4 +1,3 @@
-# Expected failure: bug 11114
 # Not in CI: it takes minutes or gigabytes
 """An ordinary camt.053 statement of 50,000 entries and 26 MiB is refused as having "too many or too deeply nested nodes", although the documented
 limits are 32 MiB and 200,000 documents (I12, M3)."""

@@ -1,4 +1,3 @@
-# Expected failure: bug 11101
 # Not in CI: it takes minutes or gigabytes
 """A supplier types 3,300 payments of a customer that has reported its debits, which uses up the day's quota of scanned rows. An import that
 shows another invoice as paid then answers `held` and "kept out of set-offs", but drops its cap, so the paid invoice is set off (I1, I9)."""

@@ -1,4 +1,3 @@
-# Expected failure: bug 11111
 # Not in CI: it measures time
 """An import of new invoices whose numbers could be dates or rounded integers (`JAN0001`, or 16 digits that end in 0) reads all open
 invoices of the customer again for each row. 10% of the documented 200,000 rows take minutes, and every other import, bank statement and

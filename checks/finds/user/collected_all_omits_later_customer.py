@@ -1,4 +1,3 @@
-# Expected failure: bug 10802
 """A supplier that factors all its invoices answers `--collected-customers all` in its first import. A customer and a supplier that join a week
 later get set-offs without any question, so a factored invoice of 900.00 is set off. The control invites that customer first."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10802
 """A supplier answers with `--collected-customers` that it collects the invoices of a customer by direct debit, or has sold them to a
 factor. The payment run of that customer still transfers 1000.00 to the supplier. The control uses `exclude` instead."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10811
 """The amount `1.500`, which is 1500 in most of the euro area, is saved as 1.50 without a question or an echo, although docs/api.md
 allows at most two decimal places and `1,500` is refused."""
 

@@ -151,7 +151,7 @@ impl Invitations {
         let (InvitationRecord { invitation, invited_terms, .. }, profile) = (record, self.profile.clone());
         let (document, stated_address) = match invited_terms {
             Some(terms) => {
-                let default_set_off = self.local_settings.get().default_set_off;
+                let default_set_off = self.local_settings.get().get_opening_set_off();
                 (invitation.build_open_document(profile, terms, default_set_off), invitation.profile.address)
             }
             // The inviter has put its default terms into the invitation, or has chosen others.

@@ -40,6 +40,11 @@ impl Amount {
         Self::parse_decimal(&String::deserialize(deserializer)?, Self(i64::MAX)).map_err(serde::de::Error::custom)
     }
 
+    /// Parses `text` from a format in which a point is known to separate decimals, so that `1.500` is 1.50.
+    pub fn parse_with_decimal_point(text: &str) -> Result<Self, ParseAmountError> {
+        Self::parse_decimal(text, Self::MAX)
+    }
+
     fn parse_decimal(text: &str, max_magnitude: Self) -> Result<Self, ParseAmountError> {
         let (sign, digits) = text.strip_prefix('-').map_or((1, text), |digits| (-1, digits));
         let (units, fraction) = digits.split_once('.').unwrap_or((digits, "0"));
@@ -66,6 +71,11 @@ pub enum ParseAmountError {
     /// A digit after the second decimal place is not zero.
     #[error("amount {0:?} has more than two decimal places")]
     Precision(String),
+    /// The point may separate thousands, as in `1.500`.
+    #[error(
+        "amount {0:?} is ambiguous, as the point may mark thousands or decimals; write no thousands separator, and at most two decimal places"
+    )]
+    Ambiguous(String),
     /// The absolute value is above [`Amount::MAX`].
     #[error("amount {0:?} exceeds the maximum of {max}", max = Amount::MAX)]
     Range(String),
@@ -75,7 +85,13 @@ impl FromStr for Amount {
     type Err = ParseAmountError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        Self::parse_decimal(text, Self::MAX)
+        let amount = Self::parse_with_decimal_point(text)?;
+        match text.trim_start_matches('-').split_once('.') {
+            Some((units, fraction)) if units.len() <= 3 && !units.starts_with('0') && fraction.len() == 3 => {
+                Err(ParseAmountError::Ambiguous(text.into()))
+            }
+            _ => Ok(amount),
+        }
     }
 }
 
@@ -155,7 +171,7 @@ mod tests {
     #[test]
     fn parses_and_formats_decimals() {
         for (text, minor_units, formatted) in
-            [("12", 1200, "12.00"), ("0.5", 50, "0.50"), ("-0.07", -7, "-0.07"), ("3.100", 310, "3.10")]
+            [("12", 1200, "12.00"), ("0.5", 50, "0.50"), ("-0.07", -7, "-0.07"), ("3.1000", 310, "3.10")]
         {
             assert_eq!(text.parse(), Ok(Amount(minor_units)));
             assert_eq!(Amount(minor_units).to_string(), formatted);
@@ -166,6 +182,9 @@ mod tests {
     fn rejects_malformed_amounts() {
         for text in ["", "-", "1.", ".5", "1,00", "1e3", "+1", "1.2.3"] {
             assert_eq!(text.parse::<Amount>(), Err(ParseAmountError::Syntax(text.into())));
+        }
+        for text in ["1.500", "-12.000", "999.990"] {
+            assert_eq!(text.parse::<Amount>(), Err(ParseAmountError::Ambiguous(text.into())));
         }
         assert!(matches!("1.005".parse::<Amount>(), Err(ParseAmountError::Precision(_))));
         assert!(matches!("99999999999999999999".parse::<Amount>(), Err(ParseAmountError::Range(_))));

@@ -1,18 +1,23 @@
 //! Imports files of invoices and complete exports.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use sinbrook_engine::event_loop::authors::keep_author;
 use sinbrook_formats::calendar::read_wall_clock;
-use sinbrook_formats::import::{ConfirmedLayouts, FormatOptions, ParsedFile};
+use sinbrook_formats::import::{ConfirmedLayouts, FormatOptions, ParsedFile, RowError};
 use sinbrook_platform::memory::{map_large_blocks, release_free_pages};
-use sinbrook_reconciliation::import::{ImportContext, ImportOptions, ImportReport, plan_import};
+use sinbrook_protocol::ledger::DocumentState;
+use sinbrook_reconciliation::import::{
+    DocumentResult, ImportContext, ImportOptions, ImportReport, PlannedDocuments, plan_import,
+};
 use sinbrook_reports::exports::BookedExports;
 use sinbrook_store::database::Reader;
 use sinbrook_store::local_settings::LocalSettings;
 use tokio::runtime::{Builder, Runtime};
 
+use super::submission::PlanGuard;
 use super::{Service, ServiceError};
 
 /// A shorter task frees too little memory to search the whole heap for it.
@@ -59,12 +64,13 @@ impl Service {
     pub async fn import_files(
         self: &Arc<Self>,
         files: Vec<ParsedFile>,
-        options: ImportOptions,
+        mut options: ImportOptions,
         is_preview: bool,
     ) -> Result<Vec<ImportReport>, ServiceError> {
         let guard = self.start_plan().await;
+        options.has_collected_all = self.local_settings.get().collects_all_customers;
         let context = self.read_import_context(&options).await?;
-        let (old_source, has_answer) = (context.firm.source, options.collected_customers.is_some());
+        let (old_source, collects_all) = (context.firm.source, options.collects_all_customers());
         let data_directory = self.data_directory.clone();
         let build_plan = move || -> Result<_, ServiceError> {
             let ledger = Reader::open(&data_directory).map_err(ServiceError::from)?;
@@ -85,19 +91,44 @@ impl Service {
         let post_plan = async move {
             let remember_answers = move |local_settings: &mut LocalSettings| {
                 local_settings.confirmed_layouts.extend(confirmations);
-                local_settings.has_collection_answer |= has_answer;
+                local_settings.has_collection_answer |= collects_all.is_some();
+                local_settings.collects_all_customers = collects_all.unwrap_or(local_settings.collects_all_customers);
                 local_settings.source = local_settings.source.or((source != old_source).then_some(source));
                 Ok::<_, ServiceError>(())
             };
             service.local_settings.update(remember_answers).await?;
-            let results = service.submit_plan(guard, std::mem::take(&mut plan.documents)).await?;
+            let results = service.submit_import(guard, std::mem::take(&mut plan.documents)).await?;
             if source != old_source {
                 service.follow_source();
             }
-            let results = results.into_iter().map(|result| result.map_err(Into::into));
-            service.run_file_task(move || plan.into_reports(&Vec::from_iter(results))).await
+            service.run_file_task(move || plan.into_reports(&results)).await
         };
         tokio::spawn(keep_author(post_plan)).await.map_err(ServiceError::internal)?
+    }
+
+    /// Submits `documents`, and returns their results. A trustline gets its attestation only if no earlier one is refused.
+    async fn submit_import(
+        self: &Arc<Self>,
+        guard: PlanGuard,
+        mut documents: PlannedDocuments,
+    ) -> Result<Vec<DocumentResult>, ServiceError> {
+        let message = "an earlier document is refused, so the day is not attested; import the files again";
+        let mut results = vec![Ok(DocumentState::Queued); documents.len()];
+        let (mut guard, mut refused_links) = (Some(guard), BTreeSet::new());
+        for is_attestation in [false, true] {
+            let batch = documents.extract_documents(|link, is_attesting| {
+                is_attesting == is_attestation && !refused_links.contains(&link)
+            });
+            let (indexes, guard) = (batch.list_indexes(), guard.take_if(|_| is_attestation || documents.len() == 0));
+            for ((link, index), result) in indexes.into_iter().zip(self.submit_chunks(guard, batch).await?) {
+                refused_links.extend(result.is_err().then_some(link));
+                results[index] = result.map_err(Into::into);
+            }
+        }
+        for (_, index) in documents.list_indexes() {
+            results[index] = Err(RowError::new("invalid", message));
+        }
+        Ok(results)
     }
 
     async fn read_import_context(self: &Arc<Self>, options: &ImportOptions) -> Result<ImportContext, ServiceError> {

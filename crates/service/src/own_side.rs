@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use sinbrook_engine::event_loop::EngineHandle;
 use sinbrook_platform::random::generate_random_bytes;
-use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, Party, Profile, Setting};
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKey, DocumentKind, Party, Profile, Setting};
 use sinbrook_protocol::node::SubmitError;
 use sinbrook_protocol::{LinkId, Node, Time};
+use sinbrook_reconciliation::import::NOTED_NUMBER;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const CHANGE_KINDS: [DocumentKind; 3] = [DocumentKind::Open, DocumentKind::Limit, DocumentKind::Close];
@@ -16,8 +17,14 @@ pub fn build_change(node: &Node, link: LinkId, body: DocumentBody) -> Option<(Li
     let document = build_new_change(body)?;
     let trustline = node.get_trustline(link);
     let party = &trustline.record.state.parties[trustline.side];
+    let has_noted_stop = || {
+        let key = DocumentKey { issuer: trustline.side, kind: DocumentKind::Limit, number: NOTED_NUMBER.into() };
+        node.find_document(link, &key).is_some()
+    };
     let is_saved = match document.body {
         DocumentBody::Close => !party.is_open,
+        // An import ends the stop that it has made for a note, unless the log has a later one of the owner.
+        _ if document.get_settings().contains(&Setting::SetOffEnabled(false)) && has_noted_stop() => false,
         _ => document.get_settings().iter().all(|setting| party.has_setting(setting)),
     };
     let is_from_this_run = |pending: &Document| {

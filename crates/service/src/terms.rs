@@ -83,7 +83,7 @@ impl Service {
         requests: Vec<Result<OpenRequest, ServiceError>>,
     ) -> Vec<Result<OpenReceipt, ServiceError>> {
         let (own_key, profile) = (self.identity.get_public_key(), self.config.get_profile());
-        let set_off = self.local_settings.get().default_set_off;
+        let set_off = self.local_settings.get().get_opening_set_off();
         let add_all = move |node: &mut Node| -> Vec<_> {
             requests.into_iter().map(|request| add_trustline(node, own_key, &profile, set_off, request?)).collect()
         };

@@ -135,7 +135,9 @@ pub fn run_command(mut arguments: Arguments) -> anyhow::Result<()> {
     for (upload, count) in uploads.iter().zip(1..) {
         arguments.posted_through = posted_through.filter(|_| count == uploads.len());
         results.push(upload.post(&client, &arguments, arguments.input.dry_run));
-        if results.last().is_some_and(Result::is_err) {
+        let Some(Ok(reports)) = results.last() else { break };
+        if posted_through.is_some() && count < uploads.len() && reports.iter().any(has_refused_account) {
+            results.push(Err(anyhow::anyhow!("a trustline has refused a document, so the day is not attested")));
             break;
         }
     }
@@ -252,15 +254,12 @@ impl FileArguments {
 
     /// Prints `reports` and the number of rows in each state. It fails if a row needs the user.
     pub(crate) fn print_reports(&self, reports: &[Value], columns: &[&str]) -> anyhow::Result<()> {
-        let (mut state_counts, mut has_refused_account) = (BTreeMap::<&str, usize>::new(), false);
+        let mut state_counts = BTreeMap::<&str, usize>::new();
         for report in reports {
             for (list, default_state) in [("items", "read"), ("refused", "refused"), ("skipped", "skipped")] {
                 let states = get_list(report, list).iter().map(|item| item["state"].as_str().unwrap_or(default_state));
                 states.for_each(|state| *state_counts.entry(state).or_default() += 1);
             }
-            let account_states =
-                report["summary"]["accounts"].as_array().into_iter().flatten().map(|account| &account["state"]);
-            has_refused_account |= account_states.into_iter().any(|state| state == "refused");
             if let Some(count) = report["unlisted_row_count"].as_u64().filter(|count| *count > 0) {
                 *state_counts.entry("further rows").or_default() += count as usize;
             }
@@ -284,7 +283,7 @@ impl FileArguments {
         }
         // With the source typed, a held row needs a payment or a credit note.
         let is_typed = reports.iter().any(|report| report["summary"]["source"] == "typed");
-        if has_refused_account
+        if reports.iter().any(has_refused_account)
             || (is_typed && state_counts.contains_key("held"))
             || UNRESOLVED_STATES.iter().any(|state| state_counts.contains_key(state))
         {
@@ -292,6 +291,10 @@ impl FileArguments {
         }
         Ok(if self.json { Ok(()) } else { writeln!(Stdout, "\n{summary}") }?)
     }
+}
+
+fn has_refused_account(report: &Value) -> bool {
+    get_list(&report["summary"], "accounts").iter().any(|account| account["state"] == "refused")
 }
 
 fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {

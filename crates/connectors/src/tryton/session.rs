@@ -7,6 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use jiff::civil::Date;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use sinbrook_protocol::Amount;
 use ureq::Agent;
 use ureq::http::Uri;
 
@@ -36,7 +37,12 @@ pub(super) fn encode_date(date: Date) -> Value {
 /// Replaces Tryton's decimals and dates by their text, and removes the dot after the name of a related record.
 fn simplify_value(value: Value) -> Value {
     match value {
-        Value::Object(_) if value["__class__"] == "Decimal" => value["decimal"].clone(),
+        Value::Object(_) if value["__class__"] == "Decimal" => {
+            match value["decimal"].as_str().map(Amount::parse_with_decimal_point) {
+                Some(Ok(amount)) => amount.to_string().into(),
+                _ => value["decimal"].clone(),
+            }
+        }
         Value::Object(_) if value["__class__"] == "date" => {
             let [year, month, day] = ["year", "month", "day"].map(|name| value[name].as_u64().unwrap_or_default());
             format!("{year:04}-{month:02}-{day:02}").into()

@@ -1,5 +1,6 @@
 //! Reads the cells of a CSV file by field, in the spelling of dates and amounts that the file proves.
 
+use std::cell::OnceCell;
 use std::fmt::Display;
 
 use jiff::civil::Date;
@@ -28,10 +29,22 @@ pub(super) struct CellReader<'a> {
     /// The side of a file of invoices, which gives the suffixes `Dr` and `Cr` their signs.
     pub side: Option<FileSide>,
     decimal_separator: Option<DecimalSeparator>,
+    /// Whether the option or a cell proves that amounts have three decimal places. It is set on first use.
+    has_three_decimals: OnceCell<bool>,
     /// The columns whose names have a currency, each with that.
     header_currencies: Vec<(&'a str, &'a str)>,
     /// The currency of a row that names none.
     default_currency: Option<&'a str>,
+}
+
+fn is_money(field: Field) -> bool {
+    field.is_amount() && !matches!(field, Field::Quantity | Field::Price)
+}
+
+/// Returns whether `text`, which is read as `amount`, is a thousand times as much with the other decimal separator.
+fn is_fraction_ambiguous(text: &str, amount: Amount) -> bool {
+    let is_larger = |separator| parse_decimal(text, Some(separator)).is_ok_and(|other| other.abs() > amount.abs());
+    text.contains(['.', ',']) && [DecimalSeparator::Point, DecimalSeparator::Comma].into_iter().any(is_larger)
 }
 
 impl<'a> CellReader<'a> {
@@ -45,6 +58,7 @@ impl<'a> CellReader<'a> {
             date_order: None,
             side: mapping.is_for_invoices().then_some(FileSide::Receivables),
             decimal_separator: None,
+            has_three_decimals: OnceCell::new(),
             header_currencies: table
                 .get_header()
                 .get_cells()
@@ -61,6 +75,7 @@ impl<'a> CellReader<'a> {
         self.date_order = (options.date_order)
             .or_else(|| self.find_evidence(Field::is_date, DateOrder::infer))
             .or_else(|| self.has_german_bank_dates().then_some(DateOrder::DayFirst));
+        self.has_three_decimals = options.decimal_separator.map_or_else(OnceCell::new, |_| true.into());
         let infer_separator = |text: &str| DecimalSeparator::infer(split_sign_suffix(text).0);
         self.decimal_separator =
             options.decimal_separator.or_else(|| self.find_evidence(Field::is_amount, infer_separator));
@@ -231,16 +246,33 @@ impl<'a> CellReader<'a> {
             let currency = self.read_currency(row, field);
             currency.as_deref().into_iter().chain(self.default_currency).any(|code| get_decimal_count(code) == 0)
         };
+        let has_three_decimals = || {
+            let prove_decimals = |text: &str| {
+                let fraction = text.rsplit_once(['.', ','])?.1;
+                let is_long = fraction.bytes().take_while(u8::is_ascii_digit).count() > 2;
+                (is_long && DecimalSeparator::infer(text).is_some()).then_some(())
+            };
+            *self.has_three_decimals.get_or_init(|| self.find_evidence(is_money, prove_decimals).is_some())
+        };
         let result = match parse_decimal(text, self.decimal_separator) {
             Err(DecimalError::Ambiguous(_)) if has_no_decimals() => parse_decimal(&text.replace(['.', ','], ""), None),
+            // A file that someone has typed may mix `12.50` with `1.500` for 1,500.
+            Ok(amount)
+                if !has_two_decimals(text)
+                    && is_money(field)
+                    && is_fraction_ambiguous(text, amount)
+                    && !has_three_decimals() =>
+            {
+                Err(DecimalError::Ambiguous(text.into()))
+            }
             result => result,
         };
         result.map_err(|error| {
             let depends_on_separator = matches!(error, DecimalError::Ambiguous(_)) || parse_decimal(text, None).is_ok();
-            let advice = match self.decimal_separator {
+            let advice = match error {
                 _ if !depends_on_separator => "",
-                None => ", or set the option decimal-separator to point or comma",
-                Some(_) => " with the decimal separator of the other rows or of the option decimal-separator",
+                DecimalError::Ambiguous(_) => ", or set the option decimal-separator to point or comma",
+                _ => " with the decimal separator of the other rows or of the option decimal-separator",
             };
             self.create_error(row, field, format_args!("{error}{advice}"))
         })

@@ -32,6 +32,7 @@ pub enum Layout {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[schema(as = ColumnField)]
+#[expect(missing_docs, reason = "docs/import.md lists the fields")]
 pub enum Field {
     Counterparty,
     AccountCode,

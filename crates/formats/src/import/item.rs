@@ -243,6 +243,11 @@ impl ImportItem {
         self.invoice.iter().chain(&self.shared_invoices)
     }
 
+    /// Returns the amount before payments and credits, or else the open one.
+    pub fn get_total(&self) -> Amount {
+        self.total.unwrap_or_default().max(self.amount)
+    }
+
     /// Returns whether payments or credits have closed it.
     pub fn is_paid(&self) -> bool {
         matches!(self.status, ItemStatus::Closed(Closure::Paid, _))

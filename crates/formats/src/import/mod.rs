@@ -24,7 +24,7 @@ mod xml;
 pub use columns::check_shared_columns;
 pub use dates::DateOrder;
 pub use error::{ImportError, MAX_DOCUMENT_COUNT, MAX_FILE_BYTES, check_document_count};
-pub use field::Layout;
+pub use field::{Field, Layout};
 pub use format::{ConfirmedLayouts, FormatOptions};
 pub use invoices::parse_file;
 pub use item::{FileListing, FileSide, ImportItem, ItemExclusion, ItemKind, ParsedFile, SkippedItem};

@@ -124,8 +124,12 @@ pub(super) enum RowType {
 pub(super) enum RowStatus {
     Open,
     PartlyPaid,
-    /// It is owed, but disputed, assigned or being collected.
+    /// It is owed, but disputed.
     Excluded,
+    /// It is owed, and collected by direct debit.
+    Collected,
+    /// It is owed to a factor or a collection agency.
+    Assigned,
     Unknown,
     Paid,
     Draft,

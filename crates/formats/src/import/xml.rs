@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use encoding_rs::Encoding;
+use jiff::ToSpan;
 use jiff::civil::Date;
 use quick_xml::events::Event;
 use roxmltree::{Document, Node, ParsingOptions};
@@ -11,8 +12,8 @@ use sinbrook_protocol::Amount;
 use super::dates::parse_date;
 use crate::table::{DecimalSeparator, parse_decimal};
 
-/// Bounds the memory of the parsed tree to about 150 MB.
-const MAX_XML_NODE_COUNT: u32 = 2_000_000;
+/// Bounds the memory of the parsed tree to about 300 MB. An indented camt.053 file has a node for each 9 bytes or more.
+const MAX_XML_NODE_COUNT: u32 = (super::MAX_FILE_BYTES / 8) as u32;
 /// The parser compares each attribute with the others of its element, and each namespace with the others in scope.
 const MAX_NAME_COUNT: usize = 100;
 /// Bounds the attributes, and the copies of the namespaces in scope that the parser makes for each declaration.
@@ -88,6 +89,13 @@ pub(super) fn get_text(parent: Node, path: &str) -> Result<String, String> {
 pub(super) fn read_first_date(parent: Node, path: &str) -> Result<Option<Date>, String> {
     let dates: Result<Vec<_>, _> = list_texts(parent, &[path]).iter().map(|text| parse_date(text, None)).collect();
     Ok(dates.map_err(|error| format!("element {path}: {error}"))?.into_iter().min())
+}
+
+/// Returns the end of the terms at `path`, which count days from `start`.
+pub(super) fn read_term_end(parent: Node, path: &str, start: Option<Date>) -> Result<Option<Date>, String> {
+    let Some((text, start)) = find_text(parent, &[path]).zip(start) else { return Ok(None) };
+    let day_count = text.parse::<u16>().map_err(|_| format!("element {path}: {text:?} is no number of days"))?;
+    Ok(Some(start.saturating_add(i32::from(day_count).days())))
 }
 
 pub(super) fn read_date(parent: Node, paths: &[&str]) -> Result<Option<Date>, String> {

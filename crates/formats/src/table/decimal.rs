@@ -59,7 +59,7 @@ pub fn parse_decimal(text: &str, separator: Option<DecimalSeparator>) -> Result<
             [point, comma] => point.or(comma),
         },
     };
-    Ok(canonical.ok_or_else(|| ParseAmountError::Syntax(text.into()))?.parse()?)
+    Ok(Amount::parse_with_decimal_point(&canonical.ok_or_else(|| ParseAmountError::Syntax(text.into()))?)?)
 }
 
 /// Returns whether `text` ends with a separator and two digits, as an amount in a fixed format does.

@@ -8,22 +8,40 @@ use std::collections::BTreeSet;
 use sinbrook_formats::import::item::ItemStatus;
 use sinbrook_formats::import::{FileSide, ImportError, ItemKind};
 use sinbrook_protocol::LinkId;
-use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, Setting};
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKey, DocumentKind, Setting, Side, TrustlineState};
 
 use super::draft::AccountDraft;
 use super::{ImportPlan, Planner, Row};
+use crate::payments::AccountLog;
 
 /// The number of the change that switches set-offs off for a note. A log takes it once, so the owner's change stands.
-const NOTED_NUMBER: &str = "collection question";
+pub const NOTED_NUMBER: &str = "collection question";
+/// Starts the number of the change that switches set-offs off for a customer that the owner has named.
+const COLLECTED_PREFIX: &str = "collected ";
 
 /// Returns the warning for `customer_count` customers that wait for the answer.
 pub(super) fn describe_noted_customers(customer_count: usize) -> Option<String> {
     (customer_count > 0).then(|| {
         format!(
             "set-offs with {customer_count} of the customers are switched off, because a note on their invoices may name \
-             a factor or a direct debit; an import with the option collected-customers switches on those that it does not name"
+             a factor or a direct debit; an owner's import with the option collected-customers switches on those that it does not name"
         )
     })
+}
+
+/// Returns whether `creditor` has named its debtor as factored or collected, and has not switched set-offs on since.
+pub(crate) fn is_collected(state: &TrustlineState, log: &mut dyn AccountLog, creditor: Side) -> bool {
+    let list_changes =
+        |log: &dyn AccountLog, prefix| log.list_numbers(creditor, DocumentKind::Limit, prefix, usize::MAX);
+    let answers =
+        if state.parties[creditor].set_off.is_enabled { Vec::new() } else { list_changes(log, COLLECTED_PREFIX) };
+    let Some(last_sequence) = answers.iter().map(|(_, sequence)| *sequence).max() else { return false };
+    let later_changes = list_changes(log, "").into_iter().filter(|(_, sequence)| *sequence > last_sequence);
+    !later_changes
+        .filter_map(|(number, _)| {
+            log.find_document(&DocumentKey { issuer: creditor, kind: DocumentKind::Limit, number })
+        })
+        .any(|record| record.document.get_settings().contains(&Setting::SetOffEnabled(true)))
 }
 
 /// Returns whether the last change of this firm's set-off term is the one for a note.
@@ -58,7 +76,7 @@ impl Planner<'_> {
         match self.options.collected_customers.as_deref().map(str::trim) {
             None => Ok(BTreeSet::new()),
             Some(text) if text.eq_ignore_ascii_case("none") => Ok(BTreeSet::new()),
-            Some(text) if text.eq_ignore_ascii_case("all") => {
+            Some(_) if self.options.collects_all_customers() == Some(true) => {
                 Ok(self.context.accounts.iter().map(|account| account.link).collect())
             }
             Some(text) => {
@@ -82,19 +100,26 @@ impl Planner<'_> {
         };
         let is_enabled = draft.state.parties[draft.account.side].set_off.is_enabled;
         let is_waiting = !is_enabled && waits_for_answer(draft);
-        let mut set_term = |number, is_enabled| {
-            draft
-                .add_document(Document { number, body: DocumentBody::Amend(vec![Setting::SetOffEnabled(is_enabled)]) })
-                .is_ok()
+        let set_term = |draft: &mut AccountDraft, number, is_enabled| {
+            let document_count = draft.documents.len();
+            let body = DocumentBody::Amend(vec![Setting::SetOffEnabled(is_enabled)]);
+            draft.require_document(Document { number, body });
+            draft.documents.len() > document_count
         };
-        if is_collected && (is_enabled || is_waiting) {
-            set_term(self.format_unique_number("collected"), false);
+        // The answer `all` covers each later trustline once, so that the owner's change stands.
+        let is_covered = self.options.has_collected_all
+            && self.options.collected_customers.is_none()
+            && draft.list_prefixed_numbers(draft.account.side, DocumentKind::Limit, COLLECTED_PREFIX).is_empty();
+        if is_collected || is_covered {
+            if !draft.is_collected() {
+                set_term(draft, self.format_unique_number(COLLECTED_PREFIX.trim_end()), false);
+            }
         } else if is_waiting && self.options.collected_customers.is_some() {
-            set_term(self.format_unique_number("not collected"), true);
+            set_term(draft, self.format_unique_number("not collected"), true);
         } else if is_waiting {
             plan.noted_count += 1;
         } else if is_enabled && !self.has_collection_answer() && rows.iter().any(is_noted) {
-            plan.noted_count += usize::from(set_term(NOTED_NUMBER.into(), false));
+            plan.noted_count += usize::from(set_term(draft, NOTED_NUMBER.into(), false));
         }
     }
 }

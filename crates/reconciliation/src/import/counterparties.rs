@@ -4,14 +4,17 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use sinbrook_formats::import::matching::is_same_firm;
-use sinbrook_formats::import::{ImportError, ImportItem, RowError};
-use sinbrook_formats::table::{denotes_currency, fold_case};
+use sinbrook_formats::import::{ImportError, ImportItem, Layout, RowError};
+use sinbrook_formats::table::{denotes_currency, fold_case, normalize_keyword};
 use sinbrook_protocol::LinkId;
 use sinbrook_protocol::currency::get_decimal_count;
 use sinbrook_protocol::ledger::{DocumentKind, Setting};
 
 use super::identity::{DocumentMatch, NumberIndex};
 use super::{Planner, Row};
+
+/// The most commas that the name of a contact has.
+const MAX_COMMA_COUNT: usize = 8;
 
 pub(super) type LinkResult = Result<LinkId, Arc<RowError>>;
 
@@ -28,7 +31,11 @@ impl Planner<'_> {
             groups.entry((&item.counterparty, &item.counterparty_aliases[..])).or_default().push(index);
         }
         let find_link = |((name, aliases), indexes): ((&String, &[String]), Vec<usize>)| {
-            (self.counterparties.find_customer_link(name, aliases), indexes)
+            let is_odoo = rows[indexes[0]].file.layout == Layout::Odoo;
+            let link = self.counterparties.find_customer_link(name, aliases).or_else(|error| {
+                self.find_contact_link(name).filter(|_| is_odoo && error.code == "unknown_counterparty").ok_or(error)
+            });
+            (link, indexes)
         };
         let groups: Vec<_> = groups.into_iter().map(find_link).collect();
         // Customers and suppliers may have separate series of codes.
@@ -58,6 +65,15 @@ impl Planner<'_> {
             }
         }
         Ok(results)
+    }
+
+    /// Returns the trustline whose account code or whole name precedes a comma in `name`, as in Odoo's `Firm, Contact`.
+    pub(super) fn find_contact_link(&self, name: &str) -> Option<LinkId> {
+        name.rmatch_indices(", ").take(MAX_COMMA_COUNT).find_map(|(index, _)| {
+            let (firm, link) = (&name[..index], self.counterparties.find_link(&name[..index], &[]).ok()?);
+            let has_name = normalize_keyword(firm) == normalize_keyword(&self.get_account(link).peer_name);
+            (has_name || self.counterparties.has_code(firm, &[])).then_some(link)
+        })
     }
 
     /// Fails if `item` is another firm's, or not in this firm's currency.

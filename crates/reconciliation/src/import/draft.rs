@@ -97,6 +97,8 @@ pub(crate) struct AccountDraft<'a> {
     /// The planned documents, in the form that the peer's ledger version takes.
     pub documents: Vec<Document>,
     pub new_invoice_count: usize,
+    /// Why required documents are not planned. The account then gets no attestation.
+    pub rejections: Vec<Rejection>,
 }
 
 impl<'a> AccountDraft<'a> {
@@ -105,7 +107,8 @@ impl<'a> AccountDraft<'a> {
         let (documents, rows, copied_queues) = Default::default();
         let entry_count = state.head.entry_count;
         let history = DraftHistory { stored, entry_count, documents, rows, copied_queues, adjusted_count: 0 };
-        let mut draft = Self { account, state, history, now, documents: Vec::new(), new_invoice_count: 0 };
+        let (documents, rejections) = Default::default();
+        let mut draft = Self { account, state, history, now, documents, new_invoice_count: 0, rejections };
         if draft.state.has_version_1_rules() {
             draft
                 .apply_operation(Side::Sequencer, EntryRules::Version3, Operation::Upgrade { version: RULES_VERSION })
@@ -119,7 +122,16 @@ impl<'a> AccountDraft<'a> {
         let account = self.account;
         let (sendable, suspended): (Vec<_>, Vec<_>) = (account.queued_documents.iter())
             .partition(|document| document.body.get_ledger_version() <= account.ledger_version);
-        for document in sendable.into_iter().chain(suspended) {
+        let mut documents = [sendable, suspended].concat();
+        // A statement overwrites the earlier ones of its list, which would only use up today's quota of scanned rows.
+        let mut stated_lists = BTreeSet::new();
+        documents.reverse();
+        documents.retain(|document| match &document.body {
+            DocumentBody::Statement(part) if part.part_index == 0 => stated_lists.insert(part.header.list),
+            DocumentBody::Statement(part) => !stated_lists.contains(&part.header.list),
+            _ => true,
+        });
+        for document in documents.into_iter().rev() {
             // One that fails is in the log by now, or will be refused.
             self.apply_document(document.clone()).ok();
         }
@@ -133,6 +145,11 @@ impl<'a> AccountDraft<'a> {
 
     pub fn get_creditor(&self, side: FileSide) -> Side {
         if side == FileSide::Receivables { self.account.side } else { self.account.side.get_opposite() }
+    }
+
+    /// Returns whether this firm has named the peer as factored or collected.
+    pub(super) fn is_collected(&mut self) -> bool {
+        super::is_collected(&self.state, &mut self.history, self.account.side)
     }
 
     /// Returns what the peer owes.
@@ -166,9 +183,14 @@ impl<'a> AccountDraft<'a> {
         self.history.find_document(&DocumentKey { issuer, kind, number: number.into() })
     }
 
+    /// Returns the invoice of `creditor` with `number`, if it is open, or closed and still held or excluded.
+    pub(super) fn find_invoice(&mut self, creditor: Side, number: &str) -> Option<Item> {
+        self.state.find_invoice(creditor, number, &mut self.history)
+    }
+
     /// Returns the invoice of `creditor` with `number`, if it is open.
     pub fn find_open_invoice(&mut self, creditor: Side, number: &str) -> Option<Item> {
-        self.state.find_invoice(creditor, number, &mut self.history).filter(|item| item.remainder > Amount::ZERO)
+        self.find_invoice(creditor, number).filter(|item| item.remainder > Amount::ZERO)
     }
 
     /// Returns the number and the sequence number of each document of `issuer` and `kind`, in the order of the log.
@@ -183,10 +205,14 @@ impl<'a> AccountDraft<'a> {
         numbers
     }
 
+    /// Returns the open items of `creditor`.
+    pub(super) fn list_items(&self, creditor: Side) -> Vec<Item> {
+        self.state.list_items(creditor, &|queue, from, limit| self.history.read_rows(queue, from, limit))
+    }
+
     /// Returns the open invoices of `creditor`.
     pub(super) fn list_open_invoices(&mut self, creditor: Side) -> Vec<SavedDocument> {
-        let items = self.state.list_items(creditor, &|queue, from, limit| self.history.read_rows(queue, from, limit));
-        let sequences: BTreeSet<_> = items.iter().map(|item| item.id.sequence).collect();
+        let sequences: BTreeSet<_> = self.list_items(creditor).iter().map(|item| item.id.sequence).collect();
         let numbers =
             if sequences.is_empty() { Vec::new() } else { self.list_numbers(creditor, DocumentKind::Invoice) };
         let open_numbers = numbers.iter().filter(|(_, sequence)| sequences.contains(sequence));
@@ -223,12 +249,27 @@ impl<'a> AccountDraft<'a> {
         Ok(index)
     }
 
-    /// Plans the questions of [`Account::plan_unbooked_credits`], and then the attestation of `day`.
+    /// Plans `document` unless the log has its number or its source covers it. Any other rejection enters `rejections`.
+    pub fn require_document(&mut self, document: Document) {
+        match self.add_document(document) {
+            Ok(_) | Err(Rejection::Duplicate | Rejection::Conflict | Rejection::Covered) => {}
+            Err(rejection) => self.rejections.push(rejection),
+        }
+    }
+
+    /// Returns the numbers of the planned documents and of the rejections so far.
+    pub(super) fn get_progress(&self) -> (usize, usize) {
+        (self.documents.len(), self.rejections.len())
+    }
+
+    /// Plans the questions of [`Account::plan_unbooked_credits`], and then the attestation of `day` unless a required
+    /// document is rejected.
     pub fn post_day(&mut self, day: Date) {
         let mut account = Account::new(self.account, &self.state, &mut self.history);
         let questions = if self.account.ledger_version >= 7 { account.plan_unbooked_credits(day) } else { Vec::new() };
-        for document in questions.into_iter().chain([build_posted_through(day, None)]) {
-            self.add_document(document).ok();
+        questions.into_iter().for_each(|question| self.require_document(question));
+        if self.rejections.is_empty() {
+            self.require_document(build_posted_through(day, None));
         }
     }
 

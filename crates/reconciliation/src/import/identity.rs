@@ -7,6 +7,7 @@ use sinbrook_formats::import::dates::is_date;
 use sinbrook_formats::import::vocabulary::VOCABULARY;
 use sinbrook_formats::import::{ImportItem, ItemKind, RowError};
 use sinbrook_formats::numbers::{append_year, get_number_key, remove_year};
+use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::Side;
 
 use super::draft::AccountDraft;
@@ -17,8 +18,6 @@ use super::{Planner, Row};
 const MIN_REUSE_DAYS: i32 = 90;
 /// A spreadsheet replaces the further digits of a number by zeros.
 const SPREADSHEET_DIGIT_COUNT: usize = 15;
-/// The most documents with which a row is compared. They are the latest.
-const MAX_CANDIDATE_COUNT: usize = 100;
 
 impl SavedDocument {
     pub fn has_amount_of(&self, item: &ImportItem) -> bool {
@@ -52,6 +51,8 @@ struct KindNumbers {
     by_ending: HashMap<String, Vec<String>>,
 }
 
+type UnlistedInvoices = HashMap<(Option<Date>, Amount), String>;
+
 /// Finds the documents of one creditor. It reads all their numbers only once a row has no exact match.
 pub(super) struct NumberIndex<'a> {
     planner: &'a Planner<'a>,
@@ -60,12 +61,21 @@ pub(super) struct NumberIndex<'a> {
     /// The rows by number key.
     listed_items: Option<HashMap<String, Vec<&'a ImportItem>>>,
     kinds: HashMap<ItemKind, KindNumbers>,
+    /// By date and amount: the open invoices that no row has, for rows of e-invoices and for those of tables.
+    unlisted_invoices: [Option<UnlistedInvoices>; 2],
 }
 
 impl<'a> NumberIndex<'a> {
     /// `rows` are all that the files have for the account of `creditor`.
     pub fn new(planner: &'a Planner<'a>, creditor: Side, rows: &'a [Row<'a>]) -> Self {
-        Self { planner, creditor, rows, listed_items: None, kinds: HashMap::new() }
+        Self {
+            planner,
+            creditor,
+            rows,
+            listed_items: None,
+            kinds: HashMap::new(),
+            unlisted_invoices: Default::default(),
+        }
     }
 
     /// Makes later rows find the document with `number`, which is planned.
@@ -85,7 +95,7 @@ impl<'a> NumberIndex<'a> {
         self.load_numbers(draft, item.kind);
         let (key, numbers) = (get_number_key(&item.number), &self.kinds[&item.kind]);
         let mut read_documents = |groups: Vec<&Vec<String>>| -> Vec<SavedDocument> {
-            let numbers = groups.into_iter().flat_map(|numbers| numbers.iter().rev().take(MAX_CANDIDATE_COUNT));
+            let numbers = groups.into_iter().flat_map(|numbers| numbers.iter().rev());
             numbers.filter_map(|number| Some(draft.find_document(creditor, kind, number)?.into())).collect()
         };
         let mut candidates = read_documents(Vec::from_iter(numbers.by_key.get(&key)));
@@ -96,11 +106,15 @@ impl<'a> NumberIndex<'a> {
             candidates.retain(|saved| !self.has_own_row(saved, item) && is_prefix_variant(item, saved));
         }
         if candidates.is_empty() && may_be_converted(&item.number) && !self.planner.has_statement() {
-            let invoices = draft.list_open_invoices(creditor);
-            let is_original = |saved: &&SavedDocument| {
-                saved.has_amount_of(item) && saved.issue_date == item.issue_date && !self.has_own_row(saved, item)
-            };
-            if let Some(SavedDocument { number, .. }) = invoices.iter().find(is_original) {
+            let index = usize::from(item.row.is_some());
+            let invoices = self.unlisted_invoices[index].take().unwrap_or_else(|| {
+                let invoices =
+                    draft.list_open_invoices(creditor).into_iter().filter(|saved| !self.has_own_row(saved, item));
+                invoices.map(|saved| ((saved.issue_date, saved.amount), saved.number)).collect()
+            });
+            let invoices = self.unlisted_invoices[index].insert(invoices);
+            let mut amounts = item.total.into_iter().chain([item.amount]);
+            if let Some(number) = amounts.find_map(|amount| invoices.get(&(item.issue_date, amount))) {
                 let message = format!("a spreadsheet may have converted {number:?}; format the column as text");
                 return Err(RowError::new("ambiguous_number", message));
             }

@@ -14,23 +14,25 @@ use sinbrook_protocol::ledger::{
 };
 use sinbrook_reports::notices::format_notice_number;
 
+use super::closed::{BookedCredits, find_opening_day};
 use super::draft::AccountDraft;
+use super::exclusions::{ExclusionCounts, START_PREFIX, describe_exclusion};
 use super::identity::{DocumentMatch, NumberIndex};
 use super::moved::MovedInvoices;
-use super::report::{ImportPlan, RowEffect, RowResult};
+use super::report::{ImportPlan, RowEffect, RowResult, SkipReason};
 use super::saved::SavedDocument;
-use super::{COVERED_REASON, Planner, Row, convert_result};
+use super::{Planner, Row, convert_result};
 use crate::payments::CAP_PREFIX;
 
-pub(super) const UNPOSTED_BILL_REASON: &str = "the supplier has posted no invoice with this number";
+const MANUAL_REMEDY: &str = "issue it by hand if it lowers the debt";
 
 /// Plans the rows of one account.
 pub(super) struct AccountRows<'a> {
-    planner: &'a Planner<'a>,
+    pub planner: &'a Planner<'a>,
     pub side: FileSide,
     creditor: Side,
     /// The source of this firm's receivables on the trustline.
-    source: Source,
+    pub source: Source,
     pub numbers: NumberIndex<'a>,
     moved_invoices: &'a MovedInvoices,
     /// The saved numbers of the invoices that have a row.
@@ -40,6 +42,14 @@ pub(super) struct AccountRows<'a> {
     set_offs: Option<BTreeMap<u64, [Amount; 2]>>,
     /// The count of the equal receipts so far.
     receipt_counts: HashMap<String, usize>,
+    pub exclusion_counts: Option<ExclusionCounts>,
+    pub booked_credits: Option<BookedCredits>,
+    /// The result of [`find_opening_day`].
+    pub opening_day: Option<(Date, bool)>,
+    /// What the rows show as paid or credited beyond the trustline, and no credit note has explained yet.
+    unbooked_amount: Amount,
+    /// By total: the number keys of the void invoices that the trustline lacks, and no credit note has reversed yet.
+    void_invoices: HashMap<Amount, Vec<String>>,
 }
 
 impl Planner<'_> {
@@ -81,6 +91,7 @@ impl<'a> AccountRows<'a> {
         let (creditor, source) = (draft.get_creditor(side), draft.state.get_account(draft.account.side).source);
         let numbers = NumberIndex::new(planner, creditor, rows);
         let (listed_numbers, notes, set_offs, receipt_counts) = Default::default();
+        let (exclusion_counts, booked_credits, opening_day, unbooked_amount, void_invoices) = Default::default();
         Self {
             planner,
             side,
@@ -92,6 +103,11 @@ impl<'a> AccountRows<'a> {
             notes,
             set_offs,
             receipt_counts,
+            exclusion_counts,
+            booked_credits,
+            opening_day,
+            unbooked_amount,
+            void_invoices,
         }
     }
 
@@ -106,22 +122,25 @@ impl<'a> AccountRows<'a> {
             plan.add_unlisted_invoice(draft, saved, message);
         }
         let (mut rows, notice_prefix) = (rows.to_vec(), format_notice_number(draft.account.id, ""));
-        rows.sort_by_key(|row| (row.result_index.is_some(), row.item.kind == ItemKind::CreditNote, row.is_e_invoice));
+        rows.sort_by_key(|row| (row.result_index.is_some(), row.item.kind == ItemKind::CreditNote, row.is_e_invoice()));
         let guard_number = self.plan_credit_guard(draft, &rows);
+        if (self.source, self.side) == (Source::Typed, FileSide::Receivables) {
+            self.opening_day = find_opening_day(draft, &rows);
+        }
         for row in &rows {
+            let progress = draft.get_progress();
             let result = match (row.item.kind, row.result_index) {
                 (ItemKind::Invoice, Some(_)) => self.plan_invoice(draft, row),
-                _ if self.side == FileSide::Payables => RowResult::from_reason("only complete payables state credits"),
-                _ if row.item.number.starts_with(&notice_prefix) => {
-                    RowResult::from_reason("it is the notice of a set-off")
-                }
+                _ if self.side == FileSide::Payables => SkipReason::PayablesCredit.into(),
+                _ if row.item.number.starts_with(&notice_prefix) => SkipReason::SetOffNotice.into(),
                 (_, None) => self.plan_receipt(draft, row.item, plan),
-                (ItemKind::CreditNote, _) => self.plan_credit_note(draft, row.item),
+                (ItemKind::CreditNote, _) => self.plan_credit_note(draft, row),
             };
-            plan.set_result(draft, row, result);
+            plan.set_result(draft, progress, row, result);
         }
-        if let Some(number) = guard_number {
-            draft.add_document(Document { number, body: DocumentBody::Dismissal }).ok();
+        // It stays if a credit note is neither booked nor pending.
+        if let Some(number) = guard_number.filter(|_| draft.rejections.is_empty()) {
+            draft.require_document(Document { number, body: DocumentBody::Dismissal });
         }
     }
 
@@ -135,16 +154,18 @@ impl<'a> AccountRows<'a> {
             .filter(|_| self.source == Source::Typed && self.side == FileSide::Receivables)?;
         let mut list_new_items = |kind| -> Vec<_> {
             let items = rows.iter().filter(|row| row.result_index.is_some()).map(|row| row.item);
-            let open_items = items.filter(|item| item.kind == kind && item.status == ItemStatus::Open);
+            let open_items =
+                items.filter(|item| item.kind == kind && (item.status == ItemStatus::Open || item.is_paid()));
             open_items
                 .filter(|item| matches!(self.numbers.identify_item(draft, item), Ok(DocumentMatch::New(_))))
                 .collect()
         };
-        let credit_notes = Some(list_new_items(ItemKind::CreditNote)).filter(|items| !items.is_empty())?;
+        let credit_notes = Some(list_new_items(ItemKind::CreditNote))
+            .filter(|items| items.iter().any(|item| item.get_total() > Amount::ZERO))?;
         let number =
             format!("credit notes {}", hash_text(&String::from_iter(credit_notes.iter().map(|item| &*item.number))));
-        if !list_new_items(ItemKind::Invoice).is_empty() {
-            let amount = Amount::sum_capped(credit_notes.iter().map(|item| item.amount));
+        if list_new_items(ItemKind::Invoice).iter().any(|item| item.amount > Amount::ZERO) {
+            let amount = Amount::sum_capped(credit_notes.iter().map(|item| item.get_total()));
             let credit = PendingCredit {
                 amount,
                 day: to_protocol_date(self.planner.today.tomorrow().ok()?),
@@ -152,7 +173,7 @@ impl<'a> AccountRows<'a> {
                 origin: CreditOrigin::CreditNote,
                 text: None,
             };
-            draft.add_document(Document { number: number.clone(), body: DocumentBody::PendingCredit(credit) }).ok();
+            draft.require_document(Document { number: number.clone(), body: DocumentBody::PendingCredit(credit) });
         }
         draft.find_document(self.creditor, DocumentKind::PendingCredit, &number).map(|_| number)
     }
@@ -161,7 +182,7 @@ impl<'a> AccountRows<'a> {
         let item = row.item;
         let number = match self.numbers.identify_item(draft, item) {
             Ok(DocumentMatch::Known(saved)) => {
-                let result = self.plan_known_invoice(draft, item, &saved);
+                let result = self.plan_known_invoice(draft, row, &saved);
                 self.listed_numbers.insert(saved.number.clone());
                 return RowResult { saved_number: Some(saved.number.into()), ..result };
             }
@@ -171,10 +192,15 @@ impl<'a> AccountRows<'a> {
         let statement_day = self.planner.attestation.as_ref().filter(|_| self.planner.is_statement(self.side));
         let is_covered = statement_day.zip(item.issue_date).is_some_and(|(day, date)| date <= day.posted_through);
         match &item.status {
-            ItemStatus::Closed(_, reason) if !self.has_booked_money(item) => RowResult::from_reason(reason),
-            _ if self.side == FileSide::Payables => RowResult::from_reason(UNPOSTED_BILL_REASON),
+            ItemStatus::Closed(closure, reason) if !self.has_booked_money(draft, item) => {
+                if *closure == Closure::Void && item.get_total() > Amount::ZERO {
+                    self.void_invoices.entry(item.get_total()).or_default().push(get_number_key(&item.number));
+                }
+                RowResult::from_closure(reason)
+            }
+            _ if self.side == FileSide::Payables => SkipReason::UnpostedBill.into(),
             ItemStatus::Unclear(cause) => RowError::new("unclear", cause).into(),
-            _ if is_covered => RowResult::from_reason(COVERED_REASON),
+            _ if is_covered => SkipReason::Covered.into(),
             _ if let Some(error) = self.moved_invoices.find_error(row) => error.into(),
             _ => {
                 let result = self.post_invoice(draft, item, number.clone(), false);
@@ -182,13 +208,6 @@ impl<'a> AccountRows<'a> {
                 RowResult { saved_number: Some(number.into()), ..result }
             }
         }
-    }
-
-    /// Returns whether the bank statements have the money that has closed `item`, so that the trustline needs it too.
-    fn has_booked_money(&self, item: &ImportItem) -> bool {
-        let is_within_statements =
-            self.planner.context.firm.bank_from.zip(item.issue_date).is_some_and(|(first, date)| date >= first);
-        self.source == Source::Bank && item.is_paid() && item.total > Some(Amount::ZERO) && is_within_statements
     }
 
     /// Posts the new invoice `item` as `number`. With `is_listed` it is a row of the statement that follows.
@@ -199,8 +218,8 @@ impl<'a> AccountRows<'a> {
         number: String,
         is_listed: bool,
     ) -> RowResult {
-        // Any other source books each payment and credit note, also one that the file has deducted.
-        let amount = if self.source == Source::Books { item.amount } else { item.total.unwrap_or(item.amount) };
+        // A source books, and the debtor reports, also the money that the file has deducted.
+        let amount = if self.source == Source::Books && item.may_overlap { item.amount } else { item.get_total() };
         let overlap = (item.may_overlap && self.source != Source::Books).then(|| {
             let cause = if item.total.is_some() { Exclusion::Prepaid } else { Exclusion::Cumulative };
             (cause, "an earlier invoice may have a part of its total".into())
@@ -208,14 +227,16 @@ impl<'a> AccountRows<'a> {
         let is_noted = self.load_notes(draft).is_excluded(&item.number);
         let earlier_verdict =
             is_noted.then(|| (Exclusion::Other, "an earlier import found it assigned or collected".into()));
-        let (exclusion, reason) = self.find_exclusion(item).or(overlap).or(earlier_verdict).unzip();
+        let (exclusion, reason) =
+            self.list_exclusions(draft, item).into_iter().next().or(overlap).or(earlier_verdict).unzip();
         let statement_day = self.planner.attestation.as_ref().filter(|_| is_listed).map(|days| days.posted_through);
+        let open = (item.amount < amount && !is_listed).then_some(item.amount);
         let body = DocumentBody::ImportedInvoice {
             amount,
             issue_date: to_protocol_date(item.issue_date.or(statement_day).unwrap_or(self.planner.today)),
             due_date: item.due_date.map(to_protocol_date),
             is_listed,
-            open: (item.amount < amount).then_some(item.amount),
+            open,
             exclusion,
         };
         let result = draft.add_document(Document { number: number.clone(), body });
@@ -223,6 +244,7 @@ impl<'a> AccountRows<'a> {
             return convert_result(result);
         }
         self.numbers.add_number(ItemKind::Invoice, &number);
+        self.unbooked_amount += amount - item.amount;
         let is_late = self.source == Source::Bank
             && draft
                 .find_open_invoice(self.creditor, &number)
@@ -230,13 +252,14 @@ impl<'a> AccountRows<'a> {
         let reason =
             reason.or(is_late.then(|| "the bank statements that may have its payment are booked already".into()));
         let messages = [
-            (item.amount < amount).then(|| {
+            open.map(|_| {
                 let route = match (self.source, self.planner.context.firm.bank_from) {
                     (Source::Bank, first_day) if item.issue_date < first_day => {
                         "earlier bank rows do not count, so record as confirmed payments what they have of"
                     }
                     (Source::Bank, _) => "the bank statement or a credit note books",
-                    _ => "record",
+                    (Source::Books, _) => "the next complete export deducts",
+                    (Source::Typed, _) => "record",
                 };
                 format!(
                     "it is posted at its total of {amount}; {route} the {} that is paid or credited",
@@ -249,7 +272,7 @@ impl<'a> AccountRows<'a> {
             .with_message(messages.into_iter().flatten().reduce(|first, second| first + "; " + &second))
     }
 
-    fn load_notes(&mut self, draft: &AccountDraft) -> &LegacyNotes {
+    pub fn load_notes(&mut self, draft: &AccountDraft) -> &LegacyNotes {
         self.notes.get_or_insert_with(|| {
             LegacyNotes::from_numbers(
                 draft.list_numbers(self.creditor, DocumentKind::Limit).iter().map(|(number, _)| &**number),
@@ -257,39 +280,16 @@ impl<'a> AccountRows<'a> {
         })
     }
 
-    fn find_exclusion(&self, item: &ImportItem) -> Option<(Exclusion, String)> {
-        let payee = self
-            .planner
-            .find_other_firm(&item.payee)
-            .map(|name| (Exclusion::Assigned, format!("its payee is {name:?}")));
-        payee.or_else(|| item.exclusion.clone().map(|exclusion| (exclusion.cause, exclusion.reason)))
-    }
-
-    /// Excludes the known invoice `saved` if `item` has a cause, and returns a message. It does so at most once, so that
-    /// the owner's release stands.
-    pub fn plan_exclusion(
-        &mut self,
-        draft: &mut AccountDraft,
-        item: &ImportItem,
-        saved: &SavedDocument,
-    ) -> Option<String> {
-        let (cause, reason) =
-            self.find_exclusion(item).filter(|_| self.side == FileSide::Receivables && !saved.has_exclusion)?;
-        self.exclude_invoice(draft, saved, cause).then(|| describe_exclusion(reason))
-    }
-
-    fn exclude_invoice(&self, draft: &mut AccountDraft, saved: &SavedDocument, cause: Exclusion) -> bool {
-        let number = format!("exclude {} {cause:?}", hash_text(&saved.number));
-        let body = DocumentBody::Exclude { invoice: saved.number.clone(), exclusion: Some(cause) };
-        draft.add_document(Document { number, body }).is_ok()
-    }
-
     /// Keeps `saved` out of set-offs: with books until the next export says what is open of it, and else until a release.
     fn replace_invoice(&self, draft: &mut AccountDraft, saved: &SavedDocument) {
         if self.source == Source::Books {
             self.cap_invoice(draft, saved, Amount::ZERO);
         } else {
-            self.exclude_invoice(draft, saved, Exclusion::Replaced);
+            let number = format!("{START_PREFIX}{} {:?}", hash_text(&saved.number), Exclusion::Replaced);
+            let body = DocumentBody::Exclude { invoice: saved.number.clone(), exclusion: Some(Exclusion::Replaced) };
+            if draft.find_open_invoice(self.creditor, &saved.number).is_some() {
+                draft.require_document(Document { number, body });
+            }
         }
     }
 
@@ -302,22 +302,40 @@ impl<'a> AccountRows<'a> {
         } else {
             today.to_string()
         };
-        draft
-            .add_document(Document {
-                number: format!("{CAP_PREFIX}{} {open} {period}", hash_text(&saved.number)),
-                body,
-            })
-            .ok();
+        let (number, rejection_count) =
+            (format!("{CAP_PREFIX}{} {open} {period}", hash_text(&saved.number)), draft.rejections.len());
+        draft.require_document(Document { number: number.clone(), body });
+        // The quota of scanned rows refuses a cap, but no pending credit.
+        if draft.rejections.len() > rejection_count
+            && let Some(invoice) =
+                draft.find_open_invoice(self.creditor, &saved.number).filter(|item| item.remainder > open)
+            && self.side == FileSide::Receivables
+        {
+            let credit = (CreditOrigin::Receipt, invoice.remainder - open, self.get_first_open_day(draft));
+            self.add_pending_credit(draft, number, credit, vec![saved.number.clone()]);
+        }
     }
 
-    fn plan_known_invoice(&mut self, draft: &mut AccountDraft, item: &ImportItem, saved: &SavedDocument) -> RowResult {
-        let invoice = draft.find_open_invoice(self.creditor, &saved.number);
-        let exclusion_message = invoice.as_ref().and_then(|_| self.plan_exclusion(draft, item, saved));
-        let open = if item.status == ItemStatus::Open { item.amount } else { Amount::ZERO };
+    fn plan_known_invoice(&mut self, draft: &mut AccountDraft, row: &Row, saved: &SavedDocument) -> RowResult {
+        let (item, invoice) = (row.item, draft.find_open_invoice(self.creditor, &saved.number));
+        if let ItemStatus::Closed(Closure::Void, reason) = &item.status
+            && let Some(result) = self.hold_void_invoice(draft, saved, reason)
+        {
+            return result;
+        }
+        let (exclusion_message, unpayable_cause) =
+            (self.plan_exclusion(draft, row, saved), self.find_unpayable_cause(draft, item));
+        let open =
+            if item.status == ItemStatus::Open && unpayable_cause.is_none() { item.amount } else { Amount::ZERO };
+        self.unbooked_amount +=
+            invoice.as_ref().map_or(Amount::ZERO, |invoice| invoice.remainder - open).max(Amount::ZERO);
         // An old disk may show less open than the log.
         let stated_amount = match (&invoice, draft.account.has_caught_up) {
             (_, false) => saved.amount,
-            (Some(invoice), _) if open < saved.amount => invoice.remainder + self.sum_unbooked_set_offs(draft, saved),
+            (Some(invoice), _) if open < saved.amount => {
+                let [booked_amount, set_off_amount] = self.get_set_offs(draft, saved);
+                invoice.remainder + set_off_amount - booked_amount
+            }
             _ => Amount::ZERO,
         };
         let is_held = open < stated_amount;
@@ -332,10 +350,11 @@ impl<'a> AccountRows<'a> {
         let has_exact_total = self.source != Source::Books && self.side == FileSide::Receivables && !saved.is_listed;
         match &item.status {
             ItemStatus::Unclear(cause) => RowError::new("unclear", cause).into(),
-            ItemStatus::Closed(_, reason) if !is_held => RowResult::from_reason(reason),
+            ItemStatus::Closed(_, reason) if !is_held => RowResult::from_closure(reason),
             ItemStatus::Closed(_, reason) => RowResult::from(RowEffect::Held).with_message(self.describe_cap(reason)),
             _ if is_held => {
-                RowResult::from(RowEffect::Held).with_message(self.describe_cap(&format!("only {open} is open")))
+                let message = unpayable_cause.unwrap_or_else(|| self.describe_cap(&format!("only {open} is open")));
+                RowResult::from(RowEffect::Held).with_message(exclusion_message.unwrap_or(message))
             }
             _ if has_exact_total && open > saved.amount => {
                 let message = format!("the node already has {:?} with the lower amount {}", saved.number, saved.amount);
@@ -345,7 +364,8 @@ impl<'a> AccountRows<'a> {
         }
     }
 
-    fn sum_unbooked_set_offs(&mut self, draft: &AccountDraft, saved: &SavedDocument) -> Amount {
+    /// Returns what the set-offs that the files have, and all, have paid of `saved`.
+    pub fn get_set_offs(&mut self, draft: &AccountDraft, saved: &SavedDocument) -> [Amount; 2] {
         let sums = self.set_offs.get_or_insert_with(|| {
             let statement = draft.state.get_account(self.creditor).statements[draft.account.side];
             let attested_sequence = self
@@ -359,7 +379,7 @@ impl<'a> AccountRows<'a> {
                 attested_sequence.or(statement.map(|last| last.set_offs_through)).unwrap_or(0),
             )
         });
-        sums.get(&saved.sequence).map_or(Amount::ZERO, |&[booked, all]| all - booked)
+        sums.get(&saved.sequence).copied().unwrap_or_default()
     }
 
     fn describe_cap(&self, cause: &str) -> String {
@@ -396,7 +416,7 @@ impl<'a> AccountRows<'a> {
         result
     }
 
-    fn add_pending_credit(
+    pub fn add_pending_credit(
         &self,
         draft: &mut AccountDraft,
         mut number: String,
@@ -412,32 +432,57 @@ impl<'a> AccountRows<'a> {
         match draft.add_document(Document { number, body: DocumentBody::PendingCredit(credit) }) {
             Ok(_) => RowEffect::Held.into(),
             Err(Rejection::Conflict) => RowEffect::Known(ImportState::AlreadySaved).into(),
-            result => convert_result(result),
+            result @ Err(Rejection::Duplicate | Rejection::Covered) => convert_result(result),
+            Err(rejection) => {
+                draft.rejections.push(rejection.clone());
+                convert_result(Err(rejection))
+            }
         }
     }
 
-    fn plan_credit_note(&mut self, draft: &mut AccountDraft, item: &ImportItem) -> RowResult {
-        let is_news = self.source == Source::Books && item.is_paid() && item.total > Some(Amount::ZERO);
-        if let ItemStatus::Closed(_, reason) = &item.status
-            && !(is_news || self.has_booked_money(item))
-        {
-            return RowResult::from_reason(reason);
-        }
+    fn plan_credit_note(&mut self, draft: &mut AccountDraft, row: &Row) -> RowResult {
+        let (item, total) = (row.item, row.item.get_total());
         let (mut invoices, mut missing_invoice) = (Vec::new(), None);
-        for reference in item.list_references().take(MAX_NAMED_INVOICES) {
+        for reference in item.list_references() {
             let saved_number = self.numbers.find_invoice_number(draft, reference);
             missing_invoice = missing_invoice.or(saved_number.is_none().then_some(reference));
             invoices.push(saved_number.unwrap_or_else(|| reference.clone()));
         }
-        let total = item.total.unwrap_or(item.amount).max(item.amount);
+        // An export shows what a credit note has closed. An e-invoice does not show whether it was refunded or set off.
+        let may_lower_debt = row.is_e_invoice()
+            && (invoices.iter().any(|number| draft.find_open_invoice(self.creditor, number).is_some())
+                || (invoices.is_empty() && item.is_paid()));
         let mut result = match &item.status {
+            ItemStatus::Closed(_, reason)
+                if self.source == Source::Books && (total == Amount::ZERO || !(item.is_paid() || may_lower_debt)) =>
+            {
+                return RowResult::from_closure(reason);
+            }
             ItemStatus::Unclear(cause) => RowError::new("unclear", cause).into(),
             _ if self.source == Source::Books => RowEffect::Held.into(),
-            _ => self.book_credit_note(draft, item, &invoices, missing_invoice),
+            _ => match (self.numbers.identify_item(draft, item), &item.status) {
+                (Ok(DocumentMatch::Known(saved)), _) => match self.plan_known_credit_note(draft, row, &saved) {
+                    result @ RowResult { effect: RowEffect::Refused(_), .. } => result,
+                    result => return result,
+                },
+                (_, ItemStatus::Closed(_, reason)) if may_lower_debt && total > Amount::ZERO => {
+                    RowError::new("unclear", format!("{reason}, but its invoice may be open; {MANUAL_REMEDY}")).into()
+                }
+                (_, ItemStatus::Closed(_, reason)) if !item.is_paid() || total == Amount::ZERO => {
+                    return RowResult::from_closure(reason);
+                }
+                (Ok(DocumentMatch::New(number)), _) => {
+                    self.book_credit_note(draft, item, number, &invoices, missing_invoice)
+                }
+                (Err(error), _) => error.into(),
+            },
         };
+        // A pending credit counts in full against its account, whatever it names.
+        invoices.truncate(MAX_NAMED_INVOICES);
         if matches!(result.effect, RowEffect::Held | RowEffect::Refused(_)) && total > Amount::ZERO {
             // Only a complete export has a credit note that is not booked.
             let day = item.issue_date.filter(|_| self.source == Source::Books).unwrap_or(self.planner.today);
+            let day = if self.source == Source::Books { day } else { self.get_first_open_day(draft) };
             let number = format!("credit note {}", get_number_key(&item.number));
             let pending = self.add_pending_credit(draft, number, (CreditOrigin::CreditNote, total, day), invoices);
             if matches!(result.effect, RowEffect::Held) {
@@ -448,40 +493,64 @@ impl<'a> AccountRows<'a> {
         result
     }
 
-    /// Books `item` on an account whose source is not `books`. It names `invoices`, of which one may be `missing_invoice`.
+    fn plan_known_credit_note(&mut self, draft: &mut AccountDraft, row: &Row, saved: &SavedDocument) -> RowResult {
+        let (item, SavedDocument { number, amount, .. }) = (row.item, saved);
+        let is_booked_in_full = self.source == Source::Bank && self.is_after_opening(draft, item);
+        match &item.status {
+            ItemStatus::Closed(Closure::Void, reason)
+                if !row.is_e_invoice() && self.ask_about_void_credit_note(draft, saved) =>
+            {
+                let message =
+                    format!("{reason}, but the balance has its {amount}; decide its question among the transfers");
+                RowResult::from(RowEffect::Held).with_message(message)
+            }
+            ItemStatus::Closed(_, reason) => RowResult::from_closure(reason),
+            _ if item.amount > *amount || (is_booked_in_full && item.get_total() > *amount) => {
+                RowError::new("conflict", format!("the node already has {number:?} with the lower amount {amount}"))
+                    .into()
+            }
+            _ => RowEffect::Known(draft.get_state(saved)).into(),
+        }
+    }
+
+    /// Books the new `item` as `number`, on an account whose source is not `books`. It names `invoices`, of which one may
+    /// be `missing_invoice`.
     fn book_credit_note(
         &mut self,
         draft: &mut AccountDraft,
         item: &ImportItem,
+        number: String,
         invoices: &[String],
         missing_invoice: Option<&String>,
     ) -> RowResult {
-        // The bank's invoices are all posted at their totals, and typed ones only while they are open.
-        let amount = if self.source == Source::Bank { item.total.unwrap_or(item.amount) } else { item.amount };
-        let number = match self.numbers.identify_item(draft, item) {
-            Ok(DocumentMatch::Known(saved)) if amount <= saved.amount => {
-                return RowEffect::Known(draft.get_state(&saved)).into();
-            }
-            Ok(DocumentMatch::Known(SavedDocument { number, amount, .. })) => {
-                return RowError::new(
-                    "conflict",
-                    format!("the node already has {number:?} with the lower amount {amount}"),
-                )
-                .into();
-            }
-            Ok(DocumentMatch::New(number)) => number,
-            Err(error) => return error.into(),
-        };
-        if self.load_notes(draft).has_deducted(&item.number) {
-            return RowResult::from_reason("an earlier release has posted its invoice without this amount");
+        let (total, applied_amount) = (item.get_total(), item.get_total() - item.amount);
+        let reference_key = item.invoice.as_deref().map(get_number_key);
+        let reversed_key = self.void_invoices.get_mut(&total).and_then(|keys| {
+            let index = keys.iter().rposition(|key| invoices.is_empty() || Some(key) == reference_key.as_ref())?;
+            Some(keys.swap_remove(index))
+        });
+        let is_history = applied_amount > Amount::ZERO && !self.is_after_opening(draft, item);
+        match &item.status {
+            ItemStatus::Closed(_, reason) if is_history => return RowResult::from_closure(reason),
+            ItemStatus::Closed(..) if reversed_key.is_some() => return SkipReason::Reversal.into(),
+            _ if self.load_notes(draft).has_deducted(&item.number) => return SkipReason::Deducted.into(),
+            _ => {}
         }
+        // Invoices are posted at their totals, so the applied part counts unless it has closed one that the trustline lacks.
+        let shown_amount = applied_amount.min(self.unbooked_amount);
+        let amount = if is_history { item.amount + shown_amount } else { total };
+        let may_close_void_invoice =
+            amount > item.amount + shown_amount && self.void_invoices.values().any(|keys| !keys.is_empty());
         let refund_cause =
             item.exclusion.as_ref().map(|exclusion| format!("{}, so it may be refunded", exclusion.reason));
         let missing_cause =
             missing_invoice.map(|number| format!("it may reverse {number:?}, which the trustline lacks"));
-        if let Some(cause) = refund_cause.or(missing_cause) {
-            return RowError::new("unclear", format!("{cause}; issue it by hand if it lowers the debt")).into();
+        let void_cause = (invoices.is_empty() && (reversed_key.is_some() || may_close_void_invoice))
+            .then(|| "it may reverse a void invoice that the trustline lacks".into());
+        if let Some(cause) = refund_cause.or(missing_cause).or(void_cause) {
+            return RowError::new("unclear", format!("{cause}; {MANUAL_REMEDY}")).into();
         }
+        self.unbooked_amount -= shown_amount;
         let issue_date = item.issue_date.map(to_protocol_date);
         let build_document = |invoice| Document {
             number: number.clone(),
@@ -513,8 +582,4 @@ impl ImportPlan {
             ..RowResult::from(RowEffect::Held).with_message(message)
         });
     }
-}
-
-fn describe_exclusion(reason: String) -> String {
-    format!("{reason}, so it is kept out of set-offs until you release its exclusion")
 }

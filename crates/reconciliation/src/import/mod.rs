@@ -4,11 +4,13 @@
 //! new documents, and only lowers what is clearable. No rule compares two amounts to decide whether they are the same
 //! money, and the documents carry the files' numbers, so they can wait in the outbox.
 
+mod closed;
 mod collection;
 mod concerns;
 mod counterparties;
 mod documents;
 mod draft;
+mod exclusions;
 mod identity;
 mod lists;
 mod moved;
@@ -25,10 +27,12 @@ use jiff::civil::Date;
 use sinbrook_formats::calendar::to_civil_date;
 use sinbrook_formats::import::item::ItemStatus;
 use sinbrook_formats::import::matching::CounterpartyIndex;
-use sinbrook_formats::import::{FileSide, ImportError, ImportItem, ImportState, ParsedFile, RowError};
+use sinbrook_formats::import::{Field, FileSide, ImportError, ImportItem, ImportState, ParsedFile, RowError};
 use sinbrook_protocol::ledger::{Document, DocumentBody, Rejection, Side, Source};
 use sinbrook_protocol::{Amount, LinkId};
 
+pub use self::collection::NOTED_NUMBER;
+pub(crate) use self::collection::is_collected;
 use self::counterparties::LinkResult;
 pub use self::documents::PlannedDocuments;
 pub(crate) use self::draft::AccountDraft;
@@ -38,19 +42,28 @@ pub use self::options::{ImportContext, ImportOptions};
 pub use self::report::{
     AccountChange, Attestation, DocumentResult, ImportPlan, ImportReport, ImportSummary, ImportedItem,
 };
-use self::report::{RowEffect, RowResult};
+use self::report::{RowEffect, RowResult, SkipReason};
 use crate::payments::{AccountView, FirmView, LogReader};
-
-const COVERED_REASON: &str = "it is dated within the last complete export, which states what is open of it";
 
 /// A document or a receipt of a file.
 #[derive(Clone, Copy)]
 struct Row<'a> {
     item: &'a ImportItem,
     side: FileSide,
-    is_e_invoice: bool,
+    file: &'a ParsedFile,
     /// The index of its result. A receipt or a debit has none.
     result_index: Option<u32>,
+}
+
+impl Row<'_> {
+    fn is_e_invoice(&self) -> bool {
+        self.file.is_e_invoice()
+    }
+
+    /// Returns whether its file has a column for one of `fields`.
+    fn has_column(&self, fields: &[Field]) -> bool {
+        self.file.column_layout.columns.iter().filter_map(|column| column.field).any(|field| fields.contains(&field))
+    }
 }
 
 /// What is the same for all trustlines.
@@ -83,6 +96,7 @@ pub fn plan_import(
     let mut plan = ImportPlan { peers, ..ImportPlan::default() };
     let links = planner.match_rows(&rows)?;
     planner.check_statement_rows(&files, &rows, &links)?;
+    plan.summary.concerns.extend(planner.check_unmatched_contacts(&rows, &links));
     let moved_invoices = MovedInvoices::find(&planner, &rows, &links, &mut plan)?;
     plan.results.reserve_exact(rows.len());
     let mut row_counts = vec![0; context.accounts.len()];
@@ -93,12 +107,7 @@ pub fn plan_import(
         link.into_iter().for_each(|link| account_rows[link.get_index()].push(*row));
     }
     drop(rows);
-    if planner.is_statement(FileSide::Receivables) {
-        let has_debt = |(account, _): &(&AccountView, &Vec<Row>)| account.state.get_claims(account.side) > Amount::ZERO;
-        let debtors = context.accounts.iter().zip(&account_rows).filter(has_debt);
-        let omitted_count = debtors.clone().filter(|(_, rows)| rows.is_empty()).count();
-        plan.summary.concerns.extend(concerns::check_omitted_debtors(omitted_count, debtors.count()));
-    }
+    plan.summary.concerns.extend(planner.check_omitted_debtors(&files, &account_rows)?);
     let collected_links = planner.list_collected_links()?;
     for (account, rows) in context.accounts.iter().zip(account_rows) {
         let is_collected = collected_links.contains(&account.link);
@@ -111,8 +120,9 @@ pub fn plan_import(
     }
     let has_receivables = files.iter().any(|file| file.get_side() == FileSide::Receivables);
     let is_attested = options.posted_through.is_some() || planner.attestation.is_some();
-    plan.summary.needs_collection_answer =
-        has_receivables && (is_attested || plan.noted_count > 0) && !planner.has_collection_answer();
+    plan.summary.needs_collection_answer = has_receivables
+        && (is_attested || plan.noted_count > 0)
+        && !(planner.has_collection_answer() || options.cannot_change_terms);
     plan.warnings.extend(collection::describe_noted_customers(plan.noted_count));
     if has_receivables && !is_attested && plan.summary.accounts.iter().any(|account| account.new_invoice_count > 0) {
         plan.warnings.push(describe_confirmation(planner.source).into());
@@ -131,8 +141,7 @@ pub fn plan_import(
 fn list_rows(files: &[ParsedFile], includes_debits: bool) -> Vec<Row<'_>> {
     let (mut rows, mut result_indexes) = (Vec::with_capacity(files.iter().map(ParsedFile::count_documents).sum()), 0..);
     for file in files {
-        let build_row =
-            |item, result_index| Row { item, side: file.get_side(), is_e_invoice: file.is_e_invoice(), result_index };
+        let build_row = |item, result_index| Row { item, side: file.get_side(), file, result_index };
         rows.extend(file.items.iter().map(|item| build_row(item, result_indexes.next())));
         let debits = file.debits.iter().filter(|_| includes_debits);
         rows.extend(
@@ -264,9 +273,9 @@ impl<'a> Planner<'a> {
     /// Returns the result of `row` unless a trustline takes it. A complete export has other customers too.
     fn build_unmatched_result(&self, row: &Row, link: &LinkResult) -> RowResult {
         match (link, &row.item.status) {
-            (_, ItemStatus::Closed(_, reason)) => RowResult::from_reason(reason),
+            (_, ItemStatus::Closed(_, reason)) => RowResult::from_closure(reason),
             (Err(error), _) if self.is_statement(row.side) && error.code == "unknown_counterparty" => {
-                RowResult::from_reason("no trustline has its account code or name")
+                SkipReason::Unmatched.into()
             }
             (Err(error), _) => RowEffect::Refused(error.clone()).into(),
             (Ok(_), _) => RowEffect::Held.into(),
@@ -309,7 +318,8 @@ impl<'a> Planner<'a> {
         let is_changed = old_balance != draft.get_balance() || draft.get_adjusted_count() > 0;
         let indexes = plan.documents.len()..plan.documents.len() + draft.documents.len();
         plan.documents.add_documents(account.link, &draft.documents);
-        if is_changed || !rows.is_empty() || payable_amount.is_some() {
+        let error = draft.rejections.first().map(convert_rejection);
+        if is_changed || !rows.is_empty() || payable_amount.is_some() || error.is_some() {
             plan.summary.accounts.push(AccountChange {
                 trustline_id: account.id,
                 peer_name: account.peer_name.clone(),
@@ -319,11 +329,12 @@ impl<'a> Planner<'a> {
                 adjusted_count: draft.get_adjusted_count(),
                 payable_amount,
                 state: match (indexes.is_empty(), account.queued_documents.is_empty()) {
+                    _ if error.is_some() => ImportState::Refused,
                     (true, true) => ImportState::AlreadySaved,
                     (true, false) => ImportState::Queued,
                     (false, _) => ImportState::New,
                 },
-                error: None,
+                error,
             });
             plan.account_documents.push(indexes);
         }
@@ -334,7 +345,7 @@ impl<'a> Planner<'a> {
     fn plan_source(&self, draft: &mut AccountDraft) {
         if self.source != Source::Typed && draft.state.get_account(draft.account.side).source == Source::Typed {
             let source = FirmView { source: self.source, ..self.context.firm.clone() }.build_source();
-            draft.add_document(Document { number: self.format_unique_number("source"), ..source }).ok();
+            draft.require_document(Document { number: self.format_unique_number("source"), ..source });
         }
     }
 
@@ -345,8 +356,14 @@ impl<'a> Planner<'a> {
 }
 
 impl ImportPlan {
-    /// Stores the `result` of `row`, whose document indexes are relative to `draft`.
-    fn set_result(&mut self, draft: &AccountDraft, row: &Row, mut result: RowResult) {
+    /// Stores the `result` of `row`, whose document indexes are relative to `draft`. The row has caused the documents and
+    /// the rejections since `progress`.
+    fn set_result(&mut self, draft: &AccountDraft, progress: (usize, usize), row: &Row, mut result: RowResult) {
+        if let Some(rejection) = draft.rejections.get(progress.1) {
+            result = convert_rejection(rejection).into();
+        }
+        let [start, end] = [progress.0, draft.documents.len()].map(|index| (self.documents.len() + index) as u32);
+        result.documents = start..end;
         if let RowEffect::Posted(index) = &mut result.effect {
             *index += self.documents.len();
         }
@@ -358,14 +375,20 @@ impl ImportPlan {
 
 /// Returns the result of a row whose document [`AccountDraft::add_document`] has answered with `result`.
 fn convert_result(result: Result<usize, Rejection>) -> RowResult {
-    let build_error = |code, rejection: Rejection| RowError::new(code, rejection.to_string()).into();
     match result {
         Ok(index) => RowEffect::Posted(index).into(),
-        Err(Rejection::Covered) => RowResult::from_reason(COVERED_REASON),
+        Err(Rejection::Covered) => SkipReason::Covered.into(),
         Err(Rejection::Duplicate) => RowEffect::Known(ImportState::AlreadySaved).into(),
-        Err(rejection @ Rejection::OverLimit { .. }) => build_error("over_limit", rejection),
-        Err(rejection @ Rejection::NotOpen) => build_error("not_open", rejection),
-        Err(rejection @ Rejection::Conflict) => build_error("conflict", rejection),
-        Err(rejection) => build_error("invalid", rejection),
+        Err(rejection) => convert_rejection(&rejection).into(),
     }
+}
+
+fn convert_rejection(rejection: &Rejection) -> RowError {
+    let code = match rejection {
+        Rejection::OverLimit { .. } => "over_limit",
+        Rejection::NotOpen => "not_open",
+        Rejection::Conflict => "conflict",
+        _ => "invalid",
+    };
+    RowError::new(code, rejection.to_string())
 }

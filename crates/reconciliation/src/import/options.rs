@@ -27,7 +27,8 @@ pub struct ImportOptions {
     /// With complete payables, attests that this firm pays nothing by transfer before this day.
     pub next_payment_run: Option<Date>,
     /// The customers whose invoices are factored or collected by direct debit: `none`, `all`, or their account codes or
-    /// names separated by commas. Set-offs with them are switched off.
+    /// names separated by commas. Set-offs with them are switched off, and their payment runs omit this firm. Only an
+    /// owner may give it.
     pub collected_customers: Option<String>,
     /// Posts the files although the report has `concerns`.
     pub confirm: bool,
@@ -35,12 +36,23 @@ pub struct ImportOptions {
     pub yearly_numbers: bool,
     /// Another name or an identifier that stands for this firm as the seller or payee.
     pub seller: Option<String>,
+    /// The last `collected_customers` of an earlier import was `all`, which covers later trustlines too.
+    #[serde(skip)]
+    pub has_collected_all: bool,
+    /// The caller is no owner, so the report does not ask it for `collected_customers`.
+    #[serde(skip)]
+    pub cannot_change_terms: bool,
     /// In place of `set_offs_through`, the last booked entry of each trustline, as a connector has read it.
     #[serde(skip)]
     pub booked_sequences: Option<BTreeMap<TrustlineId, u64>>,
 }
 
 impl ImportOptions {
+    /// Returns whether `collected_customers` is `all`, if it is given.
+    pub fn collects_all_customers(&self) -> Option<bool> {
+        self.collected_customers.as_ref().map(|text| text.trim().eq_ignore_ascii_case("all"))
+    }
+
     /// Returns the exports that `set_offs_through` names.
     pub fn parse_booked_exports(&self) -> Result<Option<BookedExports>, ImportError> {
         let parse_text = |text: &str| match (text.parse(), text.parse()) {

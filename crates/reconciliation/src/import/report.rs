@@ -1,5 +1,6 @@
 //! The documents that an import issues, and its report.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use jiff::civil::Date;
@@ -108,11 +109,37 @@ pub struct ImportReport {
     pub summary: Option<ImportSummary>,
 }
 
+/// The proof that a row needs no document. A row without one is posted, held or refused.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(super) enum SkipReason {
+    /// The file shows it as closed for this reason, and the trustline has nothing of it that is clearable.
+    #[error("{0}")]
+    Closed(Box<str>),
+    #[error("no trustline has its account code or name")]
+    Unmatched,
+    #[error("it is dated within the last complete export, which states what is open of it")]
+    Covered,
+    #[error("the supplier has posted no invoice with this number")]
+    UnpostedBill,
+    #[error("only complete payables state credits")]
+    PayablesCredit,
+    #[error("it is the notice of a set-off")]
+    SetOffNotice,
+    #[error("an earlier release has posted its invoice without this amount")]
+    Deducted,
+    #[error("it reverses a void invoice that the trustline lacks")]
+    Reversal,
+    #[error("it counts as the account's credit")]
+    StatedCredit,
+    #[error("another file has it too")]
+    Repeated,
+}
+
 /// What a plan does with a row.
 #[derive(Clone, Debug)]
 pub(super) enum RowEffect {
     /// Nothing, for this reason.
-    Skipped(Arc<str>),
+    Skipped(SkipReason),
     /// The trustline has it, in this state.
     Known(ImportState),
     /// The document with this index posts it.
@@ -129,11 +156,13 @@ pub(super) struct RowResult {
     pub effect: RowEffect,
     pub saved_number: Option<Box<str>>,
     pub message: Option<Box<str>>,
+    /// The indexes of the documents that the row has caused.
+    pub documents: Range<u32>,
 }
 
 impl From<RowEffect> for RowResult {
     fn from(effect: RowEffect) -> Self {
-        Self { link: None, effect, saved_number: None, message: None }
+        Self { link: None, effect, saved_number: None, message: None, documents: 0..0 }
     }
 }
 
@@ -143,9 +172,15 @@ impl From<RowError> for RowResult {
     }
 }
 
+impl From<SkipReason> for RowResult {
+    fn from(reason: SkipReason) -> Self {
+        RowEffect::Skipped(reason).into()
+    }
+}
+
 impl RowResult {
-    pub fn from_reason(reason: &str) -> Self {
-        RowEffect::Skipped(reason.into()).into()
+    pub fn from_closure(reason: &str) -> Self {
+        SkipReason::Closed(reason.into()).into()
     }
 
     pub fn with_message(self, message: impl Into<Option<String>>) -> Self {
@@ -167,14 +202,14 @@ pub struct ImportPlan {
     /// The id and the peer's name of each trustline, by link.
     pub(super) peers: Vec<(TrustlineId, String)>,
     /// The indexes of the documents of each account of `summary`.
-    pub(super) account_documents: Vec<std::ops::Range<usize>>,
+    pub(super) account_documents: Vec<Range<usize>>,
     pub(super) warnings: Vec<String>,
     /// The number of customers whose set-offs wait for the answer on factoring and direct debits.
     pub(super) noted_count: usize,
     /// See [`ImportPlan::build_reports`].
     pub(super) reports: Vec<ImportReport>,
-    /// For each item of `reports`, the index of the document that posts it.
-    pub(super) item_documents: Vec<Option<usize>>,
+    /// For each item of `reports`, the index of the document that posts it, and those of all its documents.
+    pub(super) item_documents: Vec<(Option<usize>, Range<u32>)>,
 }
 
 /// The result of issuing a document.
@@ -227,10 +262,10 @@ impl ImportPlan {
     }
 
     fn add_row(&mut self, report: &mut ImportReport, item: ImportItem, result: RowResult, row_limit: usize) {
-        let RowResult { link, effect, saved_number, message } = result;
+        let RowResult { link, effect, saved_number, message, documents } = result;
         let (state, error, document_index) = match effect {
             RowEffect::Skipped(_) if report.skipped.len() >= row_limit => return,
-            RowEffect::Skipped(reason) => return report.skipped.push(item.to_skipped(&reason)),
+            RowEffect::Skipped(reason) => return report.skipped.push(item.to_skipped(&reason.to_string())),
             RowEffect::Known(state) => (state, None, None),
             RowEffect::Held => (ImportState::Held, None, None),
             RowEffect::Refused(error) => (ImportState::Refused, Some(RowError::clone(&error)), None),
@@ -240,7 +275,7 @@ impl ImportPlan {
             let (trustline_id, peer_name) = link.map(|link| self.peers[link.get_index()].clone()).unzip();
             let outcome = RowOutcome { trustline_id, peer_name, state, message: message.map(Into::into), error };
             report.items.push(ImportedItem { item, outcome, saved_number: saved_number.map(Into::into) });
-            self.item_documents.push(document_index);
+            self.item_documents.push((document_index, documents));
         }
     }
 
@@ -248,20 +283,22 @@ impl ImportPlan {
     pub fn into_reports(mut self, document_results: &[DocumentResult]) -> Vec<ImportReport> {
         self.build_reports();
         let items = self.reports.iter_mut().flat_map(|report| &mut report.items);
-        for (ImportedItem { outcome, .. }, index) in items.zip(self.item_documents) {
-            match index.and_then(|index| document_results.get(index)) {
-                Some(Ok(state)) => outcome.state = convert_state(state),
-                Some(Err(error)) => outcome.set_error(error.clone()),
-                None => {}
+        for (ImportedItem { outcome, .. }, (index, indexes)) in items.zip(self.item_documents) {
+            let results = document_results.get(indexes.start as usize..indexes.end as usize).unwrap_or_default();
+            if let Some(error) = results.iter().find_map(|result| result.clone().err()) {
+                outcome.message = None;
+                outcome.set_error(error);
+            } else if let Some(Ok(state)) = index.and_then(|index| document_results.get(index)) {
+                outcome.state = convert_state(state);
             }
         }
         let ranks = [ImportState::Saved, ImportState::Queued, ImportState::Refused];
         for (account, indexes) in self.summary.accounts.iter_mut().zip(self.account_documents) {
-            let results = document_results.get(indexes).unwrap_or_default();
+            let results = document_results.get(indexes).filter(|_| account.error.is_none()).unwrap_or_default();
             let states = results.iter().map(|result| result.as_ref().map_or(ImportState::Refused, convert_state));
             account.state =
                 states.max_by_key(|state| ranks.iter().position(|other| other == state)).unwrap_or(account.state);
-            account.error = results.iter().find_map(|result| result.clone().err());
+            account.error = account.error.take().or_else(|| results.iter().find_map(|result| result.clone().err()));
         }
         if let Some(report) = self.reports.last_mut() {
             (report.warnings, report.summary) = (self.warnings, Some(self.summary));

@@ -3,7 +3,7 @@
 use jiff::civil::Date;
 use sinbrook_formats::calendar::to_civil_date;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{DocumentBody, DocumentRecord};
+use sinbrook_protocol::ledger::{DocumentBody, DocumentRecord, Exclusion};
 
 /// An invoice or a credit note that is saved, queued or planned.
 #[derive(Clone, Debug)]
@@ -15,8 +15,8 @@ pub(super) struct SavedDocument {
     pub booking_date: Date,
     /// It was posted at its open amount, from a complete export.
     pub is_listed: bool,
-    /// It was posted with an exclusion.
-    pub has_exclusion: bool,
+    /// The exclusion with which it was posted.
+    pub exclusion: Option<Exclusion>,
 }
 
 impl From<DocumentRecord> for SavedDocument {
@@ -27,7 +27,11 @@ impl From<DocumentRecord> for SavedDocument {
             issue_date: document.get_date().map(to_civil_date),
             booking_date: to_civil_date(booked_at.get_date()),
             is_listed: matches!(document.body, DocumentBody::ImportedInvoice { is_listed: true, .. }),
-            has_exclusion: matches!(document.body, DocumentBody::ImportedInvoice { exclusion: Some(_), .. }),
+            exclusion: if let DocumentBody::ImportedInvoice { exclusion, .. } = document.body {
+                exclusion
+            } else {
+                None
+            },
             number: document.number,
         }
     }

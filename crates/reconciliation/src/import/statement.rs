@@ -16,16 +16,20 @@ use super::draft::AccountDraft;
 use super::identity::DocumentMatch;
 use super::lists::AccountRows;
 use super::moved::MovedInvoices;
-use super::report::{ImportPlan, RowEffect, RowResult};
+use super::report::{ImportPlan, RowEffect, RowResult, SkipReason};
 use super::saved::SavedDocument;
 use super::{Planner, Row};
 
 /// What the files state about one account.
 #[derive(Default)]
-struct StatedItems {
+struct StatedItems<'a> {
     /// By saved number: the open amount, and the invoice unless this import posts it.
     invoices: BTreeMap<String, (Amount, Option<SavedDocument>)>,
     credits: Vec<Amount>,
+    /// The saved numbers of the bills that the statement shows as zero, because they are not paid by transfer.
+    unpayable_numbers: HashSet<String>,
+    /// The rows with a cause of exclusion whose invoices are closed until the statement.
+    reopened_rows: Vec<(Row<'a>, SavedDocument)>,
     /// The credit notes so far, which a second file may repeat.
     credit_notes: HashSet<(String, Option<jiff::civil::Date>, Amount)>,
 }
@@ -44,7 +48,7 @@ impl Planner<'_> {
         links: &[LinkResult],
     ) -> Result<(), ImportError> {
         for (Row { item, .. }, link) in
-            rows.iter().zip(links).filter(|(row, _)| self.is_statement(row.side) && !row.is_e_invoice)
+            rows.iter().zip(links).filter(|(row, _)| self.is_statement(row.side) && !row.is_e_invoice())
         {
             match (link, &item.status) {
                 (_, ItemStatus::Closed(..)) => {}
@@ -99,17 +103,18 @@ impl Planner<'_> {
         }
         let (mut items, mut account_rows) =
             (StatedItems::default(), AccountRows::new(self, draft, side, rows, moved_invoices));
-        for row in rows.iter().filter(|row| !row.is_e_invoice && !row.item.is_debit) {
+        for row in rows.iter().filter(|row| !row.is_e_invoice() && !row.item.is_debit) {
+            let progress = draft.get_progress();
             let result = account_rows.state_row(draft, row, &mut items)?;
-            plan.set_result(draft, row, result);
+            plan.set_result(draft, progress, row, result);
         }
-        let e_invoices: Vec<_> = rows.iter().copied().filter(|row| row.is_e_invoice).collect();
+        let e_invoices: Vec<_> = rows.iter().copied().filter(|row| row.is_e_invoice()).collect();
         account_rows.plan_rows(draft, &e_invoices, plan);
         let header = StatementHeader {
             list: side.get_list(),
             posted_through,
             set_offs_through: self.context.get_booked_sequence(account),
-            credit: subtract_debits(Amount::sum_capped(items.credits.iter().copied()), rows)?,
+            credit: subtract_debits(Amount::sum_capped(items.credits.iter().copied()), rows, plan)?,
             next_payment_run: self
                 .options
                 .next_payment_run
@@ -119,9 +124,20 @@ impl Planner<'_> {
         plan.summary.concerns.extend(check_booked_set_offs(draft, &items, header));
         let stated_amount = Amount::sum_capped(items.invoices.values().map(|(open, _)| *open)) - header.credit;
         let old_balance = draft.get_balance();
-        self.add_statement(draft, header, items).map_err(|error| {
-            ImportError::AmbiguousExport(format!("the statement of {:?} is refused: {error}", account.peer_name))
-        })?;
+        let reopened_rows = std::mem::take(&mut items.reopened_rows);
+        // Payables only restrict set-offs, and receivables confirm what a rejected document should have restricted.
+        if draft.rejections.is_empty() || side == FileSide::Payables {
+            let result = self.add_statement(draft, header, items);
+            draft.rejections.extend(result.err());
+        }
+        // An increase waits for a later export, so nothing of these invoices is clearable before their exclusions.
+        for (row, saved) in reopened_rows {
+            let progress = draft.get_progress();
+            if let Some(message) = account_rows.plan_exclusion(draft, &row, &saved) {
+                let result = RowResult::from(RowEffect::Known(draft.get_state(&saved))).with_message(message);
+                plan.set_result(draft, progress, &row, RowResult { saved_number: Some(saved.number.into()), ..result });
+            }
+        }
         let decrease = old_balance - draft.get_balance();
         plan.summary.concerns.extend(self.check_manual_netting(draft, header, decrease));
         if !draft.has_statements() && has_items {
@@ -137,8 +153,8 @@ impl Planner<'_> {
         header: StatementHeader,
         items: StatedItems,
     ) -> Result<(), Rejection> {
-        let rows: Vec<_> =
-            items.invoices.into_iter().map(|(invoice, (open, _))| StatementRow { invoice, open }).collect();
+        let invoices = items.invoices.into_iter().filter(|(number, _)| !items.unpayable_numbers.contains(number));
+        let rows: Vec<_> = invoices.map(|(invoice, (open, _))| StatementRow { invoice, open }).collect();
         // An earlier statement of the same day may have had these rows too, so the time keeps the numbers distinct.
         let content_hash = hex::encode(&Digest::compute(&[&encode(&(header, &rows))]).0[..16]);
         let day_prefix = format!("{:?} {} ", header.list, to_civil_date(header.posted_through)).to_lowercase();
@@ -215,11 +231,11 @@ impl Planner<'_> {
 
 impl AccountRows<'_> {
     /// Adds `row` to `items`, and posts it if it is a new invoice of this firm.
-    fn state_row(
+    fn state_row<'r>(
         &mut self,
         draft: &mut AccountDraft,
-        row: &Row,
-        items: &mut StatedItems,
+        row: &Row<'r>,
+        items: &mut StatedItems<'r>,
     ) -> Result<RowResult, ImportError> {
         let item = row.item;
         let closing_reason = if let ItemStatus::Closed(_, reason) = &item.status { Some(reason) } else { None };
@@ -227,23 +243,29 @@ impl AccountRows<'_> {
             let is_new = row.result_index.is_none()
                 || items.credit_notes.insert((item.number.clone(), item.issue_date, item.amount));
             items.credits.extend(is_new.then_some(item.amount));
-            let reason = if is_new { "it counts as the account's credit" } else { "another file has it too" };
-            return Ok(RowResult::from_reason(closing_reason.map_or(reason, String::as_str)));
+            let reason = if is_new { SkipReason::StatedCredit } else { SkipReason::Repeated };
+            return Ok(closing_reason.map_or(reason.into(), |reason| RowResult::from_closure(reason)));
         }
         let (number, saved, result) = match (self.numbers.identify_item(draft, item), closing_reason) {
             (Ok(DocumentMatch::Known(saved)), _) => {
-                let message = closing_reason.is_none().then(|| self.plan_exclusion(draft, item, &saved)).flatten();
+                let cause = self.find_unpayable_cause(draft, item);
+                items.unpayable_numbers.extend(cause.as_ref().map(|_| saved.number.clone()));
+                let message = cause.or_else(|| self.plan_exclusion(draft, row, &saved));
+                let has_cause = self.side == FileSide::Receivables && !self.list_exclusions(draft, item).is_empty();
+                if has_cause && draft.find_open_invoice(draft.account.side, &saved.number).is_none() {
+                    items.reopened_rows.push((*row, saved.clone()));
+                }
                 let result = RowResult::from(RowEffect::Known(draft.get_state(&saved))).with_message(message);
                 (
                     saved.number.clone(),
                     Some(saved),
-                    closing_reason.map_or(result, |reason| RowResult::from_reason(reason)),
+                    closing_reason.map_or(result, |reason| RowResult::from_closure(reason)),
                 )
             }
-            (_, Some(reason)) => return Ok(RowResult::from_reason(reason)),
+            (_, Some(reason)) => return Ok(RowResult::from_closure(reason)),
             (Err(error), None) => return Err(create_row_error(item, &error.message)),
             (Ok(DocumentMatch::New(_)), None) if self.side == FileSide::Payables => {
-                return Ok(RowResult::from_reason(super::lists::UNPOSTED_BILL_REASON));
+                return Ok(SkipReason::UnpostedBill.into());
             }
             (Ok(DocumentMatch::New(number)), None) => {
                 (number.clone(), None, self.post_invoice(draft, item, number, true))
@@ -261,20 +283,23 @@ impl AccountRows<'_> {
 }
 
 /// Returns what the debits among `rows` leave of the account's `credit`. A statement has no other field for them.
-fn subtract_debits(credit: Amount, rows: &[Row]) -> Result<Amount, ImportError> {
+fn subtract_debits(credit: Amount, rows: &[Row], plan: &mut ImportPlan) -> Result<Amount, ImportError> {
+    const REMEDY: &str = "apply it or replace it with an invoice";
     let mut identities = HashSet::new();
     rows.iter().map(|row| row.item).filter(|item| item.is_debit).try_fold(credit, |credit, item| {
-        let cause = if !identities.insert((&item.number, item.issue_date, item.amount)) {
-            "another row has its number, date and amount, and may be the same debit".into()
-        } else if item.amount > credit {
-            format!(
-                "it is no invoice, and its open {} exceeds the customer's remaining credit of {credit}",
-                item.amount
-            )
-        } else {
-            return Ok(credit - item.amount);
-        };
-        Err(create_row_error(item, &format!("{cause}; apply it or replace it with an invoice, and export again")))
+        if !identities.insert((&item.number, item.issue_date, item.amount)) {
+            let cause = "another row has its number, date and amount, and may be the same debit";
+            return Err(create_row_error(item, &format!("{cause}; {REMEDY}, and export again")));
+        }
+        // A balance that is too low sets off nothing that is not owed.
+        if item.amount > credit {
+            let (ImportItem { number, counterparty, .. }, excess) = (item, item.amount - credit);
+            plan.warnings.push(format!(
+                "{number:?} of {counterparty:?} is no invoice, so the balance lacks the {excess} by which it exceeds the \
+                 customer's credit; {REMEDY}"
+            ));
+        }
+        Ok((credit - item.amount).max(Amount::ZERO))
     })
 }
 

@@ -17,6 +17,7 @@ use utoipa::ToSchema;
 
 use super::Account;
 use super::announcements::ReportedPayment;
+use crate::import::is_collected;
 
 /// Why a run does not pay a part of a bill.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
@@ -182,6 +183,9 @@ impl Account<'_> {
             }
         }
         drafts.sort_by_key(|draft| (draft.bill.due_date, draft.sequence));
+        if is_collected(self.state, self.log, creditor) {
+            drafts.iter_mut().for_each(|draft| _ = draft.bill.omit_amount(OmissionCause::Excluded, Amount::MAX));
+        }
         let numbers = drafts.iter().map(|draft| draft.bill.number.as_str()).collect();
         let mut reports = self.list_short_confirmations(&earlier_announcements, &numbers);
         reports.extend(self.list_pending_payments(&state));

@@ -54,6 +54,9 @@ pub struct LocalSettings {
     /// An import has named the customers that are factored or collected by direct debit.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_collection_answer: bool,
+    /// The latest such answer is `all`, which covers later trustlines too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub collects_all_customers: bool,
     /// The firm's own bank account.
     pub bank_details: Option<StatedBankDetails>,
     /// The accounts to which payment runs pay.
@@ -105,6 +108,14 @@ impl LocalSettings {
         if !self.forced_withdrawals.contains(&withdrawal) {
             self.forced_withdrawals.push(withdrawal);
             self.forced_withdrawals.drain(..self.forced_withdrawals.len().saturating_sub(MAX_FORCED_WITHDRAWALS));
+        }
+    }
+
+    /// Returns the set-off terms with which this firm opens a trustline.
+    pub fn get_opening_set_off(&self) -> SetOffTerms {
+        SetOffTerms {
+            is_enabled: self.default_set_off.is_enabled && !self.collects_all_customers,
+            ..self.default_set_off
         }
     }
 

@@ -63,6 +63,7 @@ impl LocalSettings {
             bank_posted_through,
             unassigned_credits,
             has_collection_answer,
+            collects_all_customers,
             bank_details,
             bank_approvals,
             notification_channels,

@@ -1,22 +1,26 @@
 //! Reads Italy's ordinary FatturaPA files, in which several documents can share one header.
 
+use jiff::civil::Date;
 use roxmltree::Node;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::Exclusion;
 
-use super::status::{has_word, refuse_negative_credit_note};
+use super::status::{describe_receipt, has_word, refuse_negative_credit_note};
 use super::syntax::MAX_PARTY_NAME_COUNT;
 use crate::import::columns::ColumnMapping;
 use crate::import::field::Field;
 use crate::import::item::{ImportItem, ItemExclusion, ItemKind, ItemStatus, ParsedFile};
 use crate::import::xml::{
     describe_missing, find_elements, find_text, get_element, get_text, list_texts, read_amount, read_date,
-    read_first_date, sum_amounts,
+    read_term_end, sum_amounts,
 };
+use crate::table::normalize_keyword;
 
 const PAYMENT_PATH: &str = "DatiPagamento/DettaglioPagamento";
 /// Cheques, transfers, and the payment slips that the customer pays itself.
 const CUSTOMER_INITIATED_METHODS: [&str; 7] = ["MP02", "MP03", "MP05", "MP07", "MP13", "MP18", "MP23"];
+/// The letters of `N.DOC.COMM`, which marks a sale that a cash register has recorded.
+const RECEIPT_MARKER: &str = "ndoccomm";
 const ADVANCE_TERMS: &str = "TP03";
 /// The value of `EsigibilitaIVA` for VAT that the buyer pays to the state.
 const SPLIT_PAYMENT_CODE: &str = "S";
@@ -39,7 +43,7 @@ pub(super) fn add_documents(file: &mut ParsedFile, root: Node, mapping: &ColumnM
             seller: seller[..].into(),
             currency: Some(get_text(general, "Divisa")?.to_uppercase()),
             issue_date: read_date(general, &["Data"])?,
-            due_date: read_first_date(body, &format!("{PAYMENT_PATH}/DataScadenzaPagamento"))?,
+            due_date: read_due_date(body, general)?,
             has_note: list_texts(general, &["Causale"]).iter().any(|note| has_word(note)),
             exclusion: find_exclusion(body, &payees).filter(|_| !mapping.is_given(Field::PaymentMethod)),
             payee: payees.into_iter().take(1).collect(),
@@ -47,7 +51,14 @@ pub(super) fn add_documents(file: &mut ParsedFile, root: Node, mapping: &ColumnM
         };
         item.set_references(list_texts(body, &["DatiGenerali/DatiFattureCollegate/IdDocumento"]));
         let code = get_text(general, "TipoDocumento")?;
+        let markers = list_texts(body, &["DatiBeniServizi/DettaglioLinee/AltriDatiGestionali/TipoDato"]);
+        let is_receipt = markers.iter().any(|marker| normalize_keyword(marker) == RECEIPT_MARKER)
+            && item.due_date <= item.issue_date
+            && !mapping.is_given(Field::Kind);
         match code.strip_prefix("TD").and_then(|digits| digits.parse::<u8>().ok()) {
+            Some(1..=3 | 5 | 6 | 24..=26) if is_receipt && item.amount > Amount::ZERO => {
+                item.status = describe_receipt("marker N.DOC.COMM")
+            }
             Some(1..=3 | 5 | 6 | 24..=26) => {}
             Some(4) => {
                 item.kind = ItemKind::CreditNote;
@@ -66,6 +77,17 @@ pub(super) fn add_documents(file: &mut ParsedFile, root: Node, mapping: &ColumnM
         file.items.push(item.normalize_sign());
     }
     Ok(())
+}
+
+/// Returns the earliest day on which a payment is due, by its date or else by its terms.
+fn read_due_date(body: Node, general: Node) -> Result<Option<Date>, String> {
+    let mut dates = Vec::new();
+    for payment in find_elements(body, PAYMENT_PATH) {
+        let start = read_date(payment, &["DataRiferimentoTerminiPagamento"])?.or(read_date(general, &["Data"])?);
+        let term_end = read_term_end(payment, "GiorniTerminiPagamento", start)?;
+        dates.extend(read_date(payment, &["DataScadenzaPagamento"])?.or(term_end));
+    }
+    Ok(dates.into_iter().min())
 }
 
 /// Returns the name of the party in the header's element `role`, and then its identifiers.
@@ -95,9 +117,12 @@ fn read_amounts(body: Node, general: Node) -> Result<ImportItem, String> {
         }
     }
     let stated = get_element(general, "ImportoTotaleDocumento").ok().map(read_amount).transpose()?;
-    let (total, has_payments) = (stated.unwrap_or(gross), !find_elements(body, PAYMENT_PATH).is_empty());
+    let (total, payments) = (stated.unwrap_or(gross), sum_amounts(body, &format!("{PAYMENT_PATH}/ImportoPagamento"))?);
     let net_total = if total == gross - buyer_tax { total } else { total - buyer_tax };
-    let amount = if has_payments { sum_amounts(body, &format!("{PAYMENT_PATH}/ImportoPagamento"))? } else { net_total };
+    // A credit lowers the debt by its total, although the seller pays out nothing.
+    let is_credit = net_total < Amount::ZERO || find_text(general, &["TipoDocumento"]).as_deref() == Some("TD04");
+    let has_payments = !(find_elements(body, PAYMENT_PATH).is_empty() || (is_credit && payments == Amount::ZERO));
+    let amount = if has_payments { payments } else { net_total };
     // The stamp duty can be charged without a line of its own.
     let max_amount = total.abs().max(gross.abs() + sum_amounts(general, "DatiBollo/ImportoBollo")?) - buyer_tax.abs();
     let has_discount = stated.is_none() && !find_elements(general, "ScontoMaggiorazione").is_empty();

@@ -1,5 +1,7 @@
 //! Reads the invoices of Poland's KSeF, in the schemas FA(2) and FA(3).
 
+use jiff::ToSpan;
+use jiff::civil::Date;
 use roxmltree::Node;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::Exclusion;
@@ -47,7 +49,7 @@ pub(super) fn read_item(root: Node, mapping: &ColumnMapping) -> Result<ImportIte
         seller: list_names("Podmiot1")?.into(),
         currency: Some(get_text(root, "Fa/KodWaluty")?.to_uppercase()),
         issue_date: read_date(root, &["Fa/P_1"])?,
-        due_date: read_first_date(root, "Fa/Platnosc/TerminPlatnosci/Termin")?,
+        due_date: read_due_date(root)?,
         has_note: notes.iter().any(|note| has_word(note)),
         exclusion: find_exclusion(root).filter(|_| !mapping.is_given(Field::PaymentMethod)),
         ..read_amounts(root, mapping)?
@@ -57,6 +59,22 @@ pub(super) fn read_item(root: Node, mapping: &ColumnMapping) -> Result<ImportIte
     }
     item.set_references(list_texts(root, &["Fa/DaneFaKorygowanej/NrFaKorygowanej"]));
     Ok(item.normalize_sign())
+}
+
+/// Returns the earliest due date. Terms in words count from the issue date, which is close to any event that they name.
+fn read_due_date(root: Node) -> Result<Option<Date>, String> {
+    let issue_date = read_date(root, &["Fa/P_1"])?;
+    let read_term = |term: Node| {
+        // FA(2) has one text, and FA(3) a count and a unit.
+        let text =
+            list_texts(term, &["TerminOpis", "TerminOpis/Ilosc", "TerminOpis/Jednostka"]).join(" ").to_lowercase();
+        let (count, unit) = text.split_once(' ')?;
+        let count = i32::from(count.parse::<u8>().ok()?);
+        let spans = [("d", count.days()), ("ty", count.weeks()), ("mies", count.months())];
+        Some(issue_date?.saturating_add(spans.into_iter().find(|(prefix, _)| unit.starts_with(prefix))?.1))
+    };
+    let term_end = find_elements(root, "Fa/Platnosc/TerminPlatnosci").into_iter().filter_map(read_term).min();
+    Ok(read_first_date(root, "Fa/Platnosc/TerminPlatnosci/Termin")?.or(term_end))
 }
 
 fn has_value(root: Node, path: &str, value: &str) -> bool {

@@ -138,7 +138,7 @@ impl<'a> RowReader<'a> {
         }
         self.has_negative_amount |= amount < Amount::ZERO;
         let row_type = self.read_type(row);
-        let (status, cause) = read_status(&self.cells, &self.amounts, row);
+        let (status, cause) = read_status(&self.cells, &self.amounts, self.layout, row);
         self.totals.add_transaction(amount, row_type.clone().ok(), status >= RowStatus::Paid);
         // Only a number such as `BILL/7` implies a type that is skipped.
         let type_name = self.cells.find_text(row, Field::Kind).unwrap_or("Vendor Bill");
@@ -146,6 +146,12 @@ impl<'a> RowReader<'a> {
         let skip_type = || Ok(RowContent::Skipped(describe_type()));
         let is_document = matches!(row_type, Ok(RowType::Invoice | RowType::CreditNote));
         let lacks_counterparty = self.cells.has_field(Field::Kind) && self.get_counterparty(row).is_empty();
+        // An open payment belongs to one of the customers, as an invoice does.
+        let is_open_payment = row_type == Ok(RowType::Payment) && amount != Amount::ZERO && status < RowStatus::Paid;
+        if lacks_counterparty && is_open_payment && self.amounts.has_open_amount() {
+            let cause = "it is an open payment, and names no counterparty; add one, or delete the row";
+            return Err(row.create_error(cause));
+        }
         if row_type == Ok(RowType::Other) || (!is_document && lacks_counterparty) {
             return skip_type();
         }
@@ -195,8 +201,14 @@ impl<'a> RowReader<'a> {
             && ambiguity.as_ref().is_some_and(|cause| cause.starts_with(OVERPAID_CAUSE))
             && Some(-item.amount) < item.total;
         let is_credit = item.kind == ItemKind::CreditNote || item.amount < Amount::ZERO;
-        item.exclusion = (status == RowStatus::Excluded)
-            .then(|| ItemExclusion::new(Exclusion::Other, cause.clone()))
+        let exclusion = match status {
+            RowStatus::Excluded => Some(Exclusion::Other),
+            RowStatus::Collected => Some(Exclusion::Collected),
+            RowStatus::Assigned => Some(Exclusion::Assigned),
+            _ => None,
+        };
+        item.exclusion = exclusion
+            .map(|exclusion| ItemExclusion::new(exclusion, cause.clone()))
             .or_else(|| find_exclusion(&self.cells, row, is_credit));
         item.status = resolve_status(status, cause, ambiguity);
         Ok(RowContent::Document(item))
@@ -321,10 +333,12 @@ impl<'a> RowReader<'a> {
                 && self.amounts.read_total(&self.cells, row).ok().flatten().is_some_and(|total| total < Amount::ZERO)
         };
         let is_open_item = self.amounts.has_open_amount() && self.cells.find_text(row, Field::IssueDate).is_some();
+        // Odoo's signed amounts are negative for a bill too.
+        let may_be_bill = self.layout == Layout::Odoo && VOCABULARY.find_type(prefix).is_none();
         // Odoo's `Amount Due` is positive for every type, but its default numbering shows the type.
         match (self.layout, VOCABULARY.find_type(prefix)) {
             (Layout::Odoo, Some(row_type)) if ODOO_PREFIXES.contains(&fold_word(prefix).as_str()) => Ok(row_type),
-            _ if is_doubtful && !is_negative() && !is_applied_credit() => Err(format!(
+            _ if is_doubtful && (may_be_bill || !(is_negative() || is_applied_credit())) => Err(format!(
                 "{number:?} may be an invoice, a credit note or a bill; export the column \"Type\", \
                  or set the option columns to kind= if all such rows are invoices"
             )),
@@ -418,7 +432,7 @@ impl<'a> RowReader<'a> {
             (Some(Amount::ZERO), _) => None,
             _ if status == RowStatus::Unknown => Some(status_cause.into()),
             _ if let Some(ambiguity) = self.find_currency_ambiguity(row) => Some(ambiguity),
-            (Some(open), Some(total)) if open.abs() > total.abs() => {
+            (Some(open), Some(total)) if open.abs() > total.abs() && !is_rounded(open, total) => {
                 Some(format!("its open amount {open} exceeds its total {total}"))
             }
             (Some(open), Some(total))
@@ -427,7 +441,8 @@ impl<'a> RowReader<'a> {
                 Some(format!("{OVERPAID_CAUSE} {}", -open))
             }
             (Some(open), _)
-                if amounts.unpaid.is_some_and(|unpaid| open.abs() > unpaid.abs()) && amounts.open != amounts.total =>
+                if amounts.unpaid.is_some_and(|unpaid| open.abs() > unpaid.abs() && !is_rounded(open, unpaid))
+                    && amounts.open != amounts.total =>
             {
                 Some(format!("its open amount {open} exceeds its total less what is paid or credited"))
             }
@@ -517,6 +532,11 @@ fn resolve_status(status: RowStatus, cause: String, ambiguity: Option<String>) -
         RowStatus::Paid => ItemStatus::Closed(Closure::Paid, cause),
         _ => ambiguity.map_or(ItemStatus::Open, ItemStatus::Unclear),
     }
+}
+
+/// Returns whether `open` is `total` rounded to a whole unit, as in ERPNext.
+fn is_rounded(open: Amount, total: Amount) -> bool {
+    open.0 % 100 == 0 && (open - total).abs() <= Amount(50)
 }
 
 fn has_total_label(row: &Row) -> bool {

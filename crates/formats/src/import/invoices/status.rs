@@ -15,10 +15,17 @@ use crate::table::{Column, Row, is_blank, to_nfc};
 pub(super) const MIN_KEYWORD_LETTERS: usize = 4;
 
 /// Returns the status that applies to `row`, and a clause that names its cause.
-pub(super) fn read_status(cells: &CellReader, amounts: &AmountReader, row: &Row) -> (RowStatus, String) {
+pub(super) fn read_status(
+    cells: &CellReader,
+    amounts: &AmountReader,
+    layout: Layout,
+    row: &Row,
+) -> (RowStatus, String) {
     let classify_cell = |&(field, column): &(Field, Column<'_>)| {
         let text = Some(row.get_text(column)).filter(|text| !is_blank(text))?;
         let status = match field {
+            // It awaits approval in Xero, and is posted in ERPNext.
+            Field::Status if layout == Layout::Xero && text.eq_ignore_ascii_case("submitted") => RowStatus::Draft,
             Field::Status => VOCABULARY.get_status(text),
             Field::OpenFlag => read_flag(text, RowStatus::Open, RowStatus::Paid),
             Field::PaidFlag => read_flag(text, RowStatus::Paid, RowStatus::Open),

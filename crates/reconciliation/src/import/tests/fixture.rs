@@ -43,6 +43,7 @@ pub struct Mill {
     pub firm: FirmView,
     pub has_chosen_source: bool,
     pub has_collection_answer: bool,
+    pub collects_all_customers: bool,
     pub booked_sequences: BTreeMap<TrustlineId, u64>,
     event_count: i64,
 }
@@ -86,6 +87,7 @@ impl Mill {
             firm,
             has_chosen_source: false,
             has_collection_answer: false,
+            collects_all_customers: false,
             booked_sequences,
             event_count: 0,
         };
@@ -174,6 +176,7 @@ impl Mill {
             booked_sequences: self.booked_sequences.clone(),
         };
         let (format, options): (FormatOptions, ImportOptions) = (parse_query(query), parse_query(query));
+        let options = ImportOptions { has_collected_all: self.collects_all_customers, ..options };
         let files = files.iter().map(|text| parse_file(text.as_bytes(), &format)).collect::<Result<_, _>>()?;
         let plan = plan_import(&context, self, files, &options)?;
         plan.check_confirmed(&options).map(|()| plan)

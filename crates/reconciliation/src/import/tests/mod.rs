@@ -164,7 +164,13 @@ fn run_step(mill: &mut Mill, step: &str, last_result: &mut String) {
         ["dispute", _, _, ref invoices @ ..] => {
             issue(PEER_SIDE, number, build_hold(parse_units(2), HoldReason::Dispute, invoices))
         }
-        ["release", _] => issue(OWN_SIDE, step, DocumentBody::Exclude { invoice: number.into(), exclusion: None }),
+        ["collects-all"] => (mill.has_collection_answer, mill.collects_all_customers) = (true, true),
+        ["release", ..] => issue(OWN_SIDE, step, DocumentBody::Exclude { invoice: number.into(), exclusion: None }),
+        ["approve", _, _] => issue(
+            PEER_SIDE,
+            step,
+            DocumentBody::ApproveIncrease { invoice: number.into(), amount: Amount(parse_units(2) * 100) },
+        ),
         ["limit", _] => {
             issue(OWN_SIDE, step, DocumentBody::Amend(vec![Setting::GrantedLimit(Amount(parse_units(1) * 100))]))
         }

@@ -15,10 +15,12 @@ use sinbrook_formats::import::{
 };
 use sinbrook_reconciliation::import::{ImportOptions, ImportReport};
 use sinbrook_service::ServiceError;
+use sinbrook_store::local_settings::Role;
 use utoipa::{IntoParams, IntoResponses};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::auth::Access;
 use super::batch::FileSizesQuery;
 use super::{ApiError, AppState, Json, Query};
 
@@ -52,7 +54,13 @@ impl<S: Send + Sync> FromRequestParts<S> for ImportParameters {
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
         let Query(PreviewQuery { dry_run }) = Query::from_request_parts(parts, state).await?;
         let Query(format) = Query::from_request_parts(parts, state).await?;
-        let Query(options) = Query::from_request_parts(parts, state).await?;
+        let Query(mut options) = Query::<ImportOptions>::from_request_parts(parts, state).await?;
+        let owner_check =
+            Access::from_request_parts(parts, state).await?.caller.require_role(Role::Owner, "collected_customers");
+        options.cannot_change_terms = owner_check.is_err();
+        if options.collected_customers.is_some() {
+            owner_check?;
+        }
         let Query(removed) = Query::<RemovedQuery>::from_request_parts(parts, state).await?;
         if removed.settle || removed.release || removed.set_offs_booked {
             return Err(ApiError::bad_request(
