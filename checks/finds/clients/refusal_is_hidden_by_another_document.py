@@ -1,4 +1,3 @@
-# Expected failure: bug 11221
 """An ERP's queued invoice of 5,000.00 is refused. Before the ERP reads the feed, a clerk saves another invoice of 50.00 under that
 number. Neither the feed nor /v1/refusals ever shows the refusal."""
 

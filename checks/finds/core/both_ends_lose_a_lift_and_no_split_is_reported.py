@@ -1,4 +1,3 @@
-# Expected failure: bug 11711
 """Known (E11, limit 7 of docs/promises.md). After a loop of 1,000.00 has committed, both ends of one edge lose their ledgers.
 That edge returns without the lift, so one firm gains the amount and the other loses it, and `splits` is empty."""
 

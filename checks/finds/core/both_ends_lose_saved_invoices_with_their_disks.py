@@ -1,4 +1,3 @@
-# Expected failure: bug 11401
 """Known (K1, limit 7 of docs/promises.md). Both firms return to directory copies from before a `saved` invoice of 900.00.
 The invoice is gone from both logs."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10110
 """A partner saves 330 valid payments that each name 100 invoices with numbers of 200 bytes. The other firm's next upload of its logs exceeds
 the size limit of a segment, so each of its holders closes every connection to it, and its trade with those third firms suffers."""
 

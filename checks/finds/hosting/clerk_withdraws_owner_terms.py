@@ -1,4 +1,3 @@
-# Expected failure: bug 10303
 """While a customer is offline, the owner sets its limit to zero, stops set-offs and closes the trustline. A clerk deletes these queued
 changes from the outbox, so the old terms stay, although only an owner may set limits and terms."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10208
 """160 consecutive valid documents of 20 KB, here a supplier's payment confirmations that each name 100 long invoice numbers, make its customer's node upload
 one segment of over 3 MiB. Each holder takes that for a violation, so that customer's connections to three other firms end every second, also after `block` and a restart."""
 

@@ -28,7 +28,10 @@ pub const MAX_LOCATOR_BYTES: usize = 32 << 10;
 pub(crate) const MAX_SEGMENT_BYTES: usize = 3 << 20;
 /// The most segments in one [`RecoveryMessage::Segments`].
 pub(crate) const MAX_FETCHED_SEGMENTS: usize = 256;
-/// How long new entries wait for an upload. All entries of that time share it, and an idle node has none.
+/// How long new entries wait for an upload among the changes, which the next snapshot replaces. All entries of that time
+/// share it, and an idle node has none. `journal/recent-entries.md` has the cost.
+pub const RECENT_UPLOAD_DELAY: Duration = Duration::from_secs(2);
+/// How long they wait for a segment that the holder keeps for good.
 pub const LOG_UPLOAD_DELAY: Duration = Duration::from_mins(5);
 
 /// The section of the settings that has the driver's addresses of each peer, by its key.
@@ -134,9 +137,9 @@ impl RecoveryMessage {
 pub struct SegmentHeader {
     /// The owner's wall clock, raised as far as needed to increase with each segment.
     pub stamp: Time,
-    /// It has entries, so no snapshot replaces it.
+    /// It has only entries, and no snapshot replaces it.
     pub is_log: bool,
-    /// It is the first segment of a snapshot of everything but the entries.
+    /// It is the first segment of a snapshot of everything but the entries in such segments.
     pub starts_snapshot: bool,
     /// It is the last one, so the holder deletes what precedes the first.
     pub ends_snapshot: bool,
@@ -171,6 +174,13 @@ pub(crate) struct LogPart {
     pub entries: Vec<(Entry, Option<Signature>)>,
     /// The peer's signature of the head after them, if the owner had it.
     pub peer_head: Option<SignedHead>,
+}
+
+impl LogPart {
+    /// Returns the head after the entries.
+    pub fn get_end(&self) -> Head {
+        self.entries.iter().fold(self.start, |head, (entry, _)| head.chain_entry(entry))
+    }
 }
 
 /// What a new computer needs to reach the holders.
@@ -220,9 +230,7 @@ impl RecoveryKey {
     /// Decrypts a segment that `holder` stores. Returns the peer's key and the first and last head of each run of entries.
     pub fn list_log_parts(&self, holder: PublicKey, bytes: &[u8]) -> Vec<(PublicKey, [Head; 2])> {
         let find_part = |item| match item {
-            Item::Entries(peer_key, LogPart { start, entries, .. }) => {
-                Some((peer_key, [start, entries.iter().fold(start, |head, (entry, _)| head.chain_entry(entry))]))
-            }
+            Item::Entries(peer_key, part) => Some((peer_key, [part.start, part.get_end()])),
             _ => None,
         };
         self.open::<Segment>(&holder.0, bytes)
@@ -236,3 +244,6 @@ impl RecoveryKey {
         XChaCha20Poly1305::new(&self.0.into())
     }
 }
+
+#[cfg(test)]
+mod tests;

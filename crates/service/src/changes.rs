@@ -2,14 +2,14 @@
 
 use serde::Serialize;
 use sinbrook_protocol::Node;
-use sinbrook_protocol::ledger::Rejection;
+use sinbrook_protocol::ledger::{Document, Rejection, Submission};
 use sinbrook_protocol::storage::Refusal;
 use sinbrook_reports::Cursor;
 use sinbrook_reports::feed::{self, ChangePage};
 use sinbrook_store::database::Reader;
 use utoipa::ToSchema;
 
-use crate::outbox::describe_refusals;
+use crate::outbox::describe_refusal;
 use crate::{CheckedPage, PageQuery, RefusedDocument, Service, ServiceError};
 
 /// Separates the cursor of the entries from that of the refusals, which is omitted until there is one.
@@ -20,7 +20,7 @@ const CURSOR_SEPARATOR: char = '.';
 pub struct FeedPage {
     #[serde(flatten)]
     entries: CheckedPage<ChangePage>,
-    /// The queued documents that were refused since the cursor and not issued again, oldest first.
+    /// The queued documents that were refused since the cursor and not issued again with the same content, oldest first.
     refusals: Vec<RefusedDocument>,
 }
 
@@ -48,22 +48,22 @@ impl Service {
         }
         let local_settings = self.local_settings.get();
         let describe_open = move |node: &Node| {
-            describe_refusals(
-                node,
-                &local_settings,
-                refusals.into_iter().filter(|(_, refusal)| !is_queued_again(node, refusal)),
-            )
+            let open = refusals.into_iter().filter(|(_, refusal)| !is_issued_again(node, refusal));
+            open.map(|(id, refusal)| describe_refusal(node, &local_settings, id, refusal)).collect()
         };
-        let described = self.engine.read(describe_open).await;
-        Ok(FeedPage { entries, refusals: described.into_iter().map(|(_, refusal)| refusal).collect() })
+        Ok(FeedPage { entries, refusals: self.engine.read(describe_open).await })
     }
 }
 
-/// Returns whether the number of the refused document is in the outbox. The store does not tell such a refusal from one
-/// that the owner has dismissed, which the feed keeps. The cause of a conflict may be that very document.
-fn is_queued_again(node: &Node, Refusal { link, document, rejection, .. }: &Refusal) -> bool {
+/// Returns whether the refused document is saved or queued. Other content under its number may come from another client,
+/// so it does not count. After a conflict, or a payment that has overtaken a release, the number was taken from the start.
+fn is_issued_again(node: &Node, Refusal { link, document, rejection, .. }: &Refusal) -> bool {
+    let is_repeat = |other: &Document| Submission::from(document.clone()).is_repeat_of(other);
+    let pending = node.find_pending_document(*link, document.get_kind(), &document.number);
+    let saved = node.find_own_document(*link, document).filter(|_| *rejection != Rejection::NoEffect);
     *rejection != Rejection::Conflict
-        && node.find_pending_document(*link, document.get_kind(), &document.number).is_some()
+        && (pending.is_some_and(|pending| is_repeat(pending.document))
+            || saved.is_some_and(|record| is_repeat(&record.document)))
 }
 
 fn get_cursor((id, refusal): &(i64, Refusal)) -> Cursor {

@@ -12,11 +12,12 @@ use sinbrook_protocol::{Amount, Node, TrustlineId};
 use sinbrook_reports::attention::ForcedWithdrawal;
 use sinbrook_reports::settings::SettingChanges;
 use sinbrook_reports::{Direction, Page, PeerReference, Search};
-use sinbrook_store::local_settings::LocalSettings;
+use sinbrook_store::local_settings::{LocalSettings, Role};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::error::explain_refusal;
 use crate::links::{build_peer_reference, find_link};
+use crate::logins::Caller;
 use crate::receipt::find_queue_reason;
 use crate::{ErrorCode, PageQuery, Service, ServiceError};
 
@@ -188,16 +189,27 @@ impl Service {
     }
 
     /// Withdraws the queued document at `position` of trustline `id`. With `is_forced`, an absent peer may have it.
-    pub async fn withdraw_document(&self, id: TrustlineId, position: u64, is_forced: bool) -> Result<(), ServiceError> {
+    /// The `caller` needs the role that issues such a document.
+    pub async fn withdraw_document(
+        &self,
+        caller: Caller,
+        id: TrustlineId,
+        position: u64,
+        is_forced: bool,
+    ) -> Result<(), ServiceError> {
         let withdraw = move |node: &mut Node| {
             let link = find_link(node, id)?;
-            let pending = node.list_outbox(link).find(|pending| pending.position == position && !pending.can_withdraw);
-            let withdrawal = pending.map(|PendingView { document, .. }| ForcedWithdrawal {
-                trustline_id: id,
-                kind: document.get_kind(),
-                number: document.number.clone(),
-                amount: document.get_amount().filter(|_| document.get_kind() != DocumentKind::Hold),
-            });
+            let pending = node.list_outbox(link).find(|pending| pending.position == position);
+            if pending.is_some_and(|pending| needs_owner(pending.document)) {
+                caller.require_role(Role::Owner, "to withdraw a change of the trustline's terms")?;
+            }
+            let withdrawal =
+                pending.filter(|pending| !pending.can_withdraw).map(|PendingView { document, .. }| ForcedWithdrawal {
+                    trustline_id: id,
+                    kind: document.get_kind(),
+                    number: document.number.clone(),
+                    amount: document.get_amount().filter(|_| document.get_kind() != DocumentKind::Hold),
+                });
             match node.withdraw_document(link, position, is_forced) {
                 Ok(()) => Ok(withdrawal),
                 Err(error @ WithdrawError::NotQueued) => Err(ServiceError::not_found(error)),
@@ -241,9 +253,11 @@ impl Service {
             before_id = Some(last_id);
             let (filter, local_settings) = (filter.clone(), self.local_settings.get());
             let describe_matches = move |node: &Node| {
-                let is_match =
-                    |(_, refusal): &(_, Refusal)| filter.is_match(&node.get_trustline(refusal.link), &refusal.document);
-                describe_refusals(node, &local_settings, chunk.into_iter().filter(is_match))
+                let is_match = |(_, refusal): &(_, Refusal)| {
+                    filter.is_match(&node.get_trustline(refusal.link), &refusal.document) && !is_resolved(node, refusal)
+                };
+                let describe = |(id, refusal)| (id, describe_refusal(node, &local_settings, id, refusal));
+                Vec::from_iter(chunk.into_iter().filter(is_match).map(describe))
             };
             matches.extend(self.engine.read(describe_matches).await);
         }
@@ -252,14 +266,11 @@ impl Service {
     }
 }
 
-/// Returns those of `refusals` that are not resolved, with their ids.
-pub(crate) fn describe_refusals(
-    node: &Node,
-    local_settings: &LocalSettings,
-    refusals: impl IntoIterator<Item = (i64, Refusal)>,
-) -> Vec<(i64, RefusedDocument)> {
-    let unresolved = refusals.into_iter().filter(|(_, refusal)| !is_resolved(node, refusal));
-    unresolved.map(|(id, refusal)| (id, describe_refusal(node, local_settings, id, refusal))).collect()
+/// Returns whether only an owner issues `document`.
+fn needs_owner(document: &Document) -> bool {
+    use DocumentBody::{BankDetails, ConfirmDate, Source};
+    matches!(document.get_kind(), DocumentKind::Open | DocumentKind::Limit | DocumentKind::Close)
+        || matches!(document.body, Source { .. } | BankDetails(_) | ConfirmDate { .. })
 }
 
 /// Returns whether the number of the refused document has been saved. The store dismisses one that is queued again.
@@ -269,7 +280,12 @@ fn is_resolved(node: &Node, Refusal { link, document, rejection, .. }: &Refusal)
     !matches!(rejection, Rejection::Conflict | Rejection::NoEffect) && node.find_own_document(*link, document).is_some()
 }
 
-fn describe_refusal(node: &Node, local_settings: &LocalSettings, id: i64, refusal: Refusal) -> RefusedDocument {
+pub(crate) fn describe_refusal(
+    node: &Node,
+    local_settings: &LocalSettings,
+    id: i64,
+    refusal: Refusal,
+) -> RefusedDocument {
     let trustline = node.get_trustline(refusal.link);
     RefusedDocument {
         document: UnsavedDocument::new(id, &trustline, local_settings, &refusal.document),

@@ -62,6 +62,8 @@ impl Service {
     ) -> Result<Page<AttentionItem>, ServiceError> {
         let (own_key, statuses) = (self.identity.get_public_key(), self.read_link_statuses().await);
         let is_restored = self.engine.read_uncommitted(Node::is_restored).await;
+        let now = self.engine.read_time();
+        let is_record_unstored = self.engine.read_uncommitted(move |node| node.is_record_unstored(now)).await;
         let has_connector_error = self.get_connector().error.is_some();
         let changed_accounts = self.list_changed_accounts().await?;
         let (local_settings, duplicate_detected_at) =
@@ -70,6 +72,7 @@ impl Service {
             let node = NodeStatus {
                 now: read_wall_clock(),
                 is_restored,
+                is_record_unstored,
                 duplicate_detected_at,
                 withdrawals: &local_settings.forced_withdrawals,
                 changed_accounts: &changed_accounts,

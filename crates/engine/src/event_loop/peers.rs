@@ -206,6 +206,9 @@ impl Engine {
             Control::Announcement(announcement) => {
                 self.count_announcement(link)?;
                 announcement.validate().map_err(|_| io::Error::other("the peer announced malformed addresses"))?;
+                let own = self.peers.watch_own_announcement().borrow().clone();
+                let is_colocated = find_machine(&own).is_some_and(|name| Some(name) == find_machine(&announcement));
+                self.node.set_colocated(link, is_colocated);
                 self.peers.set_announcement(peer_key, announcement);
                 self.request_dial(link, true);
             }
@@ -231,6 +234,12 @@ impl Engine {
     pub(super) fn find_peer_link(&self, peer_key: PublicKey) -> Option<LinkId> {
         self.node.find_link(TrustlineId::from_keys(self.signer.get_public_key(), peer_key))
     }
+}
+
+/// Returns the host name in the address of `announcement`, or else its first relay, which for a hosted firm is its host.
+fn find_machine(announcement: &AddressAnnouncement) -> Option<&str> {
+    let host_name = announcement.address.as_deref().and_then(|address| Some(address.rsplit_once(':')?.0));
+    host_name.or(announcement.relays.first().map(String::as_str))
 }
 
 /// Returns `default`, unless the last connection of `trustline` has shown that the peer's release cannot read the log.

@@ -66,6 +66,11 @@ impl Replica {
         self.outbox.get(position).filter(|pending| pending.is_stored).map(|pending| &pending.record)
     }
 
+    /// Returns the outbox positions from `start` on that the store has, in order.
+    pub fn list_stored_positions(&self, start: u64) -> impl Iterator<Item = u64> {
+        self.outbox.list_range(start..u64::MAX).filter(|(_, pending)| pending.is_stored).map(|(position, _)| position)
+    }
+
     /// Queues `record` at outbox `position`. A complete recovery record is newer than any entry that precedes that
     /// position, so without `precedes_missing_entries` only a later entry makes the document outdated.
     pub fn import_document(&mut self, position: u64, mut record: OutboxRecord, effects: &mut dyn Effects) {

@@ -63,7 +63,9 @@ impl Collector<'_> {
                      the missing documents again."
                 ),
             };
-            add_problem(AttentionKind::LostEntries, message);
+            let split_note = " A lift among them is split: it still counts on your other trustline, so also compare the \
+                set-offs of that time.";
+            add_problem(AttentionKind::LostEntries, message + split_note);
         }
     }
 

@@ -66,6 +66,8 @@ pub enum AttentionKind {
     Restored,
     /// Documents from before a restart wait for absent holders of the recovery record, or for the owner's confirmation.
     UnconfirmedDocuments,
+    /// No partner stores the current recovery record. The item concerns all trustlines.
+    UnstoredRecord,
     /// A supplier has stated another bank account, and gets no payment until an owner decides.
     ChangedBankDetails,
     /// A set-off changed only one of this firm's two debts.
@@ -137,6 +139,8 @@ pub struct NodeStatus<'a> {
     pub now: Time,
     /// It was restored, and its owner has not confirmed that.
     pub is_restored: bool,
+    /// No holder has its current recovery record.
+    pub is_record_unstored: bool,
     /// When a second process with its key last dialed it.
     pub duplicate_detected_at: Option<Time>,
     /// Its forced withdrawals, oldest first.
@@ -172,7 +176,15 @@ pub fn list_attention(
     ledger: &dyn LedgerReader,
     trustlines: &[Trustline],
     statuses: &[LinkStatus],
-    NodeStatus { now, is_restored, duplicate_detected_at, withdrawals, changed_accounts, has_connector_error }: NodeStatus<'_>,
+    NodeStatus {
+        now,
+        is_restored,
+        is_record_unstored,
+        duplicate_detected_at,
+        withdrawals,
+        changed_accounts,
+        has_connector_error,
+    }: NodeStatus<'_>,
     filter: &AttentionFilter,
     cursor: Option<Cursor>,
     limit: usize,
@@ -200,6 +212,11 @@ pub fn list_attention(
     }
     if is_restored {
         collector.add_item(0, AttentionItem::for_node(AttentionKind::Restored, trustlines, RESTORED_MESSAGE));
+    }
+    if is_record_unstored {
+        let message = "No partner stores your current recovery record: they are offline or out of room, or it is too \
+            large. A lost disk would lose your latest settings and queued documents, so make a backup.";
+        collector.add_item(0, AttentionItem::for_node(AttentionKind::UnstoredRecord, trustlines, message));
     }
     if has_connector_error {
         let message =

@@ -13,6 +13,7 @@ use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::auth::Access;
 use super::batch::{UnparsedBatch, build_results, parse_items};
 use super::{ApiError, AppState, Json, JsonResult, Path, Query, ServiceState};
 
@@ -152,15 +153,18 @@ async fn list_outbox(
 }
 
 /// Withdraw a queued document that was never sent
+///
+/// Only an owner withdraws a document that only an owner issues, such as a limit.
 #[utoipa::path(delete, path = "/v1/trustlines/{id}/outbox/{item_id}", tag = "documents",
     params(("id" = String, Path), ("item_id" = String, Path), WithdrawQuery),
     responses((status = 204), (status = 409, description = "`already_sent`", body = ErrorBody)))]
 async fn withdraw_document(
     State(service): ServiceState,
+    access: Access,
     Path((id, position)): Path<(TrustlineId, u64)>,
     Query(query): Query<WithdrawQuery>,
 ) -> Result<StatusCode, ApiError> {
-    service.withdraw_document(id, position, query.force).await?;
+    service.withdraw_document(access.caller, id, position, query.force).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

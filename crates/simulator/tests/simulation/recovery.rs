@@ -17,15 +17,15 @@ use crate::invariants::REST_TIMEOUT;
 use crate::statements::{build_listed_invoice, build_statement};
 use crate::support::{DAY, DEBT, HOUR, LIMIT, MINUTE, QUEUED, SAVED, SECOND, SimulationExt, add_loop};
 
-const OWNER: u32 = 0;
-const HOLDERS: [u32; 3] = [1, 2, 3];
+pub const OWNER: u32 = 0;
+pub const HOLDERS: [u32; 3] = [1, 2, 3];
 /// Partners that hold only the locator.
-const THIEF: u32 = 4;
-const CUSTOMER: u32 = 5;
-const CENT: Amount = Amount(1);
+pub const THIEF: u32 = 4;
+pub const CUSTOMER: u32 = 5;
+pub const CENT: Amount = Amount(1);
 
 /// Returns [`OWNER`] with five partners, which also trade in a ring. Nobody confirms a restore.
-fn build_network(seed: u64) -> Simulation {
+pub fn build_network(seed: u64) -> Simulation {
     let options = Options {
         seed,
         holder_count: 3,
@@ -44,18 +44,18 @@ fn build_network(seed: u64) -> Simulation {
     simulation
 }
 
-fn get_owner(simulation: &Simulation) -> &Node {
+pub fn get_owner(simulation: &Simulation) -> &Node {
     simulation.get_node(OWNER).unwrap()
 }
 
-fn list_holders(simulation: &Simulation) -> Vec<u32> {
+pub fn list_holders(simulation: &Simulation) -> Vec<u32> {
     let holders = get_owner(simulation).get_recovery_status().holders;
     (1..=CUSTOMER)
         .filter(|&firm| holders.iter().any(|holder| holder.peer_key == simulation.get_signer(firm).0))
         .collect()
 }
 
-fn list_invoices(simulation: &Simulation, firm: u32, peer: u32) -> Vec<String> {
+pub fn list_invoices(simulation: &Simulation, firm: u32, peer: u32) -> Vec<String> {
     let disk = simulation.get_disk(firm);
     let entries = simulation.get_link(firm, peer).into_iter().flat_map(|link| disk.read_entries(link, 1));
     let find_number = |operation| match operation {
@@ -70,7 +70,7 @@ fn block_key(simulation: &mut Simulation, firm: u32) {
     simulation.set_key_policy(OWNER, simulation.get_view(OWNER, firm).id, policy);
 }
 
-fn withdraw_document(simulation: &mut Simulation, peer: u32, number: &str) {
+pub fn withdraw_document(simulation: &mut Simulation, peer: u32, number: &str) {
     let link = simulation.get_link(OWNER, peer).unwrap();
     let position =
         get_owner(simulation).list_outbox(link).find(|view| view.document.number == number).unwrap().position;
@@ -170,7 +170,7 @@ fn restored_node_saves_nothing_until_half_of_its_holders_have_answered_or_its_ow
 }
 
 /// Returns a network whose owner has queued an invoice, while [`CUSTOMER`] is away for a minute.
-fn queue_invoice_to_absent_customer() -> Simulation {
+pub fn queue_invoice_to_absent_customer() -> Simulation {
     let mut simulation = build_network(0);
     simulation.start_fault(FaultKind::Crash(CUSTOMER, CrashKind::Kill), MINUTE);
     simulation.run_for(10 * SECOND);
@@ -178,7 +178,7 @@ fn queue_invoice_to_absent_customer() -> Simulation {
     simulation
 }
 
-fn stop_firms(simulation: &mut Simulation, firms: &[u32], duration: Duration) {
+pub fn stop_firms(simulation: &mut Simulation, firms: &[u32], duration: Duration) {
     firms.iter().for_each(|&firm| simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), duration));
 }
 
@@ -493,14 +493,14 @@ fn lifts_share_one_upload_and_then_the_network_is_silent() {
     let mut simulation = Simulation::new(5, Options { holder_count: 3, ..Options::default() });
     add_loop(&mut simulation, &[0, 1, 2, 3, 4]);
     simulation.run_for(2 * LOG_UPLOAD_DELAY);
-    let upload_count = Arc::new(AtomicUsize::new(0));
-    let counter = upload_count.clone();
+    let upload_counts = Arc::new([AtomicUsize::new(0), AtomicUsize::new(0)]);
+    let counters = upload_counts.clone();
     let count_uploads = move |_, direction, _, frame: &mut Frame| {
-        let is_upload = |message: &&Message| matches!(message, Message::Recovery(RecoveryMessage::Store(..)));
-        counter.fetch_add(
-            frame.messages.iter().filter(is_upload).count() * usize::from(direction == Direction::Outgoing),
-            Ordering::Relaxed,
-        );
+        for message in frame.messages.iter().filter(|_| direction == Direction::Outgoing) {
+            if let Message::Recovery(RecoveryMessage::Store(header, _)) = message {
+                counters[usize::from(header.is_log)].fetch_add(1, Ordering::Relaxed);
+            }
+        }
     };
     simulation.set_interceptor(OWNER, Some(Box::new(count_uploads)));
     simulation.switch_clearing(true);
@@ -519,7 +519,10 @@ fn lifts_share_one_upload_and_then_the_network_is_silent() {
     assert!(
         get_owner(&simulation).get_statistics().committed_lift_count > 2 && simulation.get_total_debt() == Amount::ZERO
     );
-    assert_eq!(upload_count.load(Ordering::Relaxed), 2, "one for each holder");
+    let [change_count, log_count] = upload_counts.each_ref().map(|count| count.load(Ordering::Relaxed));
+    assert_eq!(log_count, 2, "one for each holder");
+    let lift_count = get_owner(&simulation).get_statistics().committed_lift_count as usize;
+    assert!(change_count <= 2 * (20 + lift_count), "{change_count} uploads for 20 rounds and {lift_count} lifts");
     assert!(simulation.get_time() - simulation.get_last_frame_time() > 50 * MINUTE);
 }
 

@@ -108,6 +108,28 @@ fn every_route_refuses_each_role_below_its_own() {
 }
 
 #[test]
+fn clerk_withdraws_only_documents_that_a_clerk_may_issue() {
+    let ([node, mut peer], trustline) = launch_pair();
+    let clerk = connect_client(&node, &add_token(&node, "clerk", "clerk"));
+    peer.stop(Signal::TERM);
+    wait_until("the peer is offline", || !node.get_trustline(trustline).unwrap().connected);
+    assert_eq!(node.post_invoice(trustline, "1", "5.00").unwrap(), "queued");
+    node.run_json(&["limit", &trustline.to_string(), "--granted-limit", "0"]);
+    node.run_json(&["bank-details", "--iban", "DE89370400440532013000"]);
+    let list_queued = || node.client.get::<Value>("/v1/outbox", &[]).unwrap()["items"].as_array().unwrap().clone();
+    wait_until("the bank details are queued", || list_queued().len() == 3);
+    for item in list_queued() {
+        let path = format!("/v1/trustlines/{trustline}/outbox/{}?force=true", item["id"].as_str().unwrap());
+        if item["kind"] == "invoice" {
+            clerk.delete(&path).unwrap();
+        } else {
+            assert_eq!(get_error(clerk.delete(&path)), (403, "forbidden".into()));
+            node.client.delete(&path).unwrap();
+        }
+    }
+}
+
+#[test]
 fn password_change_reset_and_revocation_end_access_at_once() {
     let node = TestNode::launch("Bakery");
     let first = add_person(&node, "Zo\u{eb} B", "clerk");

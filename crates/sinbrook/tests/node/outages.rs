@@ -150,7 +150,7 @@ fn limit_that_follows_a_queued_credit_is_the_final_one_although_the_log_has_it_a
 }
 
 #[test]
-fn feed_omits_the_refusal_of_a_number_that_is_queued_again() {
+fn feed_omits_a_refusal_only_if_the_same_document_is_queued_again() {
     let (mut nodes, trustline) = launch_pair();
     nodes[1].run_json(&["limit", &trustline.to_string(), "--granted-limit", "100"]);
     let build_invoice = |number, amount| json!({"kind": "invoice", "number": number, "amount": amount});
@@ -158,7 +158,9 @@ fn feed_omits_the_refusal_of_a_number_that_is_queued_again() {
     queue_at_both_ends(&mut nodes, trustline, items, json!([build_invoice("X", "1")]));
     let [sequencer, follower] = &mut nodes;
     stop_peer(follower, sequencer);
-    assert_eq!(follower.post_invoice(trustline, "A", "90").unwrap(), "queued");
+    for (number, amount) in [("A", "900"), ("B", "90")] {
+        assert_eq!(follower.post_invoice(trustline, number, amount).unwrap(), "queued");
+    }
     let refusals = follower.client.get::<Value>("/v1/changes", &[]).unwrap()["refusals"].take();
     assert_eq!(Vec::from_iter(refusals.as_array().unwrap().iter().map(|refusal| &refusal["number"])), ["B"]);
 }

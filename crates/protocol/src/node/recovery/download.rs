@@ -6,7 +6,7 @@ use serde_bytes::ByteBuf;
 
 use super::upload::format_log_count_prefix;
 use super::{Gate, RECOVERED_UNTIL_KEY, RESTORE_TIMEOUT, Recovery, format_link_key};
-use crate::ledger::Violation;
+use crate::ledger::{Head, Violation};
 use crate::node::effects::Effect;
 use crate::node::{DisconnectReason, Node, Output};
 use crate::recovery::{Item, Locator, LogPart, RecoveryMessage, Segment};
@@ -35,7 +35,11 @@ pub(super) struct Download {
     /// The stamp of its last segment, as the partner states it.
     stated_stamp: Option<Time>,
     /// The segments from the first new one with entries on, while a newer record may be ahead.
-    deferred_segments: Vec<ByteBuf>,
+    deferred_segments: Option<Vec<ByteBuf>>,
+    /// The entries among the changes, which follow those of the other segments.
+    recent_parts: Vec<(LinkId, LogPart)>,
+    /// The latest head of each link that a new segment has.
+    heads: BTreeMap<LinkId, Head>,
     is_importing: bool,
     /// It has a segment that this node cannot use, so the earlier ones may be of any age.
     is_damaged: bool,
@@ -50,7 +54,14 @@ pub(super) struct Download {
 
 impl Download {
     pub fn is_awaited(&self) -> bool {
-        self.deadline.is_some() || !self.deferred_segments.is_empty()
+        self.deadline.is_some() || self.deferred_segments.is_some()
+    }
+
+    fn add_head(&mut self, link: LinkId, head: Head) {
+        let latest = self.heads.entry(link).or_insert(head);
+        if latest.entry_count < head.entry_count {
+            *latest = head;
+        }
     }
 }
 
@@ -77,7 +88,7 @@ impl Node {
         if is_known {
             self.record_answer(link, true);
         } else if stamp.is_none() {
-            self.finish_download(link, Download::default());
+            self.finish_download(now, link, Download::default());
         } else {
             // A holder that is behind has nothing to wait for. The fetch only finds which entries it has.
             let is_behind = stamp < Some(progress.sent_stamp);
@@ -139,10 +150,14 @@ impl Node {
     pub(super) fn handle_segments(&mut self, now: Time, link: LinkId, segments: Vec<ByteBuf>) -> Result<(), Violation> {
         let download = self.recovery.sessions.get_mut(&link).and_then(|session| session.download.take());
         let mut download = download
-            .filter(|download| download.deferred_segments.is_empty())
+            .filter(|download| download.deferred_segments.is_none())
             .ok_or("segments of the recovery record that this node has not asked for")?;
         if segments.is_empty() {
-            self.finish_download(link, *download);
+            if download.is_importing || download.recent_parts.is_empty() {
+                self.finish_download(now, link, *download);
+            } else {
+                self.defer_download(link, download, segments);
+            }
             return Ok(());
         }
         let mut segments = segments.into_iter();
@@ -153,7 +168,8 @@ impl Node {
             let Some(segment) = segment.filter(is_next) else {
                 // They are damaged, forged or under another key. The next upload replaces them.
                 download.is_damaged = true;
-                self.finish_download(link, Download { has_snapshot: false, has_foreign_logs: true, ..*download });
+                download.recent_parts.clear();
+                self.finish_download(now, link, Download { has_snapshot: false, has_foreign_logs: true, ..*download });
                 return Ok(());
             };
             let is_new =
@@ -162,9 +178,7 @@ impl Node {
                 self.handle_newer_record(now, link, segment.header.stamp, !download.is_importing);
             }
             if is_new && segment.header.is_log && !download.is_importing {
-                (download.deferred_segments, download.deadline) = ([bytes].into_iter().chain(segments).collect(), None);
-                self.recovery.sessions.entry(link).and_modify(|session| session.download = Some(download));
-                self.recovery.needs_review = true;
+                self.defer_download(link, download, [bytes].into_iter().chain(segments).collect());
                 return Ok(());
             }
             self.merge_segment(now, &mut download, segment, is_new);
@@ -175,6 +189,12 @@ impl Node {
             self.send_recovery_message(link, RecoveryMessage::Fetch);
         }
         Ok(())
+    }
+
+    fn defer_download(&mut self, link: LinkId, mut download: Box<Download>, segments: Vec<ByteBuf>) {
+        (download.deferred_segments, download.deadline) = (Some(segments), None);
+        self.recovery.sessions.entry(link).and_modify(|session| session.download = Some(download));
+        self.recovery.needs_review = true;
     }
 
     /// Continues the downloads whose entries have waited. After a loss at both ends, an older record can have entries that
@@ -197,14 +217,14 @@ impl Node {
         let is_ahead =
             |link, download: &Download| download.is_awaited() && holders.contains(&link) && *gate != Gate::Open;
         let newest = downloads
-            .filter(|(link, download)| !download.deferred_segments.is_empty() || is_ahead(*link, download))
+            .filter(|(link, download)| download.deferred_segments.is_some() || is_ahead(*link, download))
             .max_by_key(|(_, download)| download.stated_stamp);
-        let Some((link, _)) = newest.filter(|(_, download)| !download.deferred_segments.is_empty()) else { return };
+        let Some((link, _)) = newest.filter(|(_, download)| download.deferred_segments.is_some()) else { return };
         let Some(download) = self.recovery.sessions.get_mut(&link).and_then(|session| session.download.as_mut()) else {
             return;
         };
         (download.is_importing, download.deadline) = (true, Some(now + RESTORE_TIMEOUT));
-        let segments = std::mem::take(&mut download.deferred_segments);
+        let segments = download.deferred_segments.take().unwrap_or_default();
         let _has_download = self.handle_segments(now, link, segments);
         self.recovery.needs_review = true;
     }
@@ -223,6 +243,7 @@ impl Node {
                 Item::Setting(record) if is_new => self.effects.write(Write::MergeRecord(Box::new(record))),
                 Item::Trustline(peer_key, dial_address, peer_head) if is_new => {
                     let link = self.restore_trustline(peer_key, dial_address);
+                    peer_head.into_iter().for_each(|signed| download.add_head(link, signed.head));
                     if self.links[link.get_index()].caught_up_count.is_none() {
                         self.mark_stale(link, peer_head.map_or(0, |signed| signed.head.entry_count));
                     }
@@ -236,6 +257,13 @@ impl Node {
                 }
                 Item::Entries(peer_key, part) => {
                     let link = self.restore_trustline(peer_key, None);
+                    if is_new && !self.recovery.ignores_logs {
+                        download.add_head(link, part.get_end());
+                    }
+                    if !header.is_log {
+                        download.recent_parts.extend((is_new && !self.recovery.ignores_logs).then_some((link, part)));
+                        continue;
+                    }
                     let count = download.log_counts.entry(link).or_default();
                     if part.start.entry_count <= *count {
                         *count = (part.start.entry_count + part.entries.len() as u64).max(*count);
@@ -280,7 +308,7 @@ impl Node {
         true
     }
 
-    fn finish_download(&mut self, link: LinkId, download: Download) {
+    fn finish_download(&mut self, now: Time, link: LinkId, download: Download) {
         let Download {
             max_stamp,
             new_stamp,
@@ -289,8 +317,15 @@ impl Node {
             mut documents,
             log_counts,
             has_foreign_logs,
+            recent_parts,
+            heads,
             ..
         } = download;
+        for (link, part) in recent_parts {
+            // The next snapshot replaces those of another log.
+            let _is_same_log = self.import_entries(now, link, part);
+        }
+        heads.into_iter().for_each(|(link, head)| self.check_returned_head(now, link, head));
         documents.values_mut().for_each(|record| record.precedes_missing_entries = is_damaged);
         let log_counts = (!has_foreign_logs).then_some(log_counts);
         let prefix = format_log_count_prefix(link);
@@ -311,6 +346,9 @@ impl Node {
         }
         // A holder that lacks only segments which it has never confirmed has lost nothing.
         let stored_at = self.recovery.progress.get(&link).and_then(|progress| progress.stored_at);
+        if has_snapshot && new_stamp.is_some() {
+            self.recovery.progress.entry(link).or_default().stored_at = Some(max_stamp);
+        }
         let is_current = new_stamp.is_some() || stored_at.is_some_and(|stamp| stamp <= max_stamp);
         self.record_answer(link, has_snapshot && is_current);
     }

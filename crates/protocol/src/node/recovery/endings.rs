@@ -51,7 +51,8 @@ impl Node {
 
     /// Lists the refusals that enough holders have. A restored node uploads nothing, so it lists all.
     pub(super) fn list_stored_refusals(&mut self) {
-        let holders = if self.is_restored() { Vec::new() } else { self.list_holders() };
+        let mut holders = if self.is_restored() { Vec::new() } else { self.list_holders() };
+        holders.retain(|link| !self.recovery.refusing_links.contains(link));
         self.effects.has_holders = !holders.is_empty();
         let sessions = &self.recovery.sessions;
         let is_stored = |_: &String, refusal: &mut UnlistedRefusal| {

@@ -17,8 +17,8 @@ const SEGMENT_PREFIX: &str = "held/segment/";
 
 /// A node takes a partner's entries while it holds less than this for that partner, and for all of them.
 const LOG_QUOTAS: [u64; 2] = [32 << 20, 1 << 30];
-/// It takes nothing beyond these.
-const RECORD_QUOTAS: [u64; 2] = [96 << 20, 2 << 30];
+/// It takes nothing beyond these. The first has room for two snapshots of a full outbox.
+const RECORD_QUOTAS: [u64; 2] = [192 << 20, 2 << 30];
 /// What a segment or a request costs beside its content.
 const OVERHEAD_BYTES: usize = 128;
 /// An answer to a fetch ends once it has this size.

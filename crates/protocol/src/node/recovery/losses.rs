@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::format_link_key;
+use crate::ledger::Head;
 use crate::node::Node;
 use crate::recovery::RecoveryMessage;
 use crate::wire::Message;
@@ -54,6 +55,19 @@ impl Node {
         let has_invoices = self.has_unproven_invoices(link);
         self.links[link.get_index()].replica.accepts_unproven_invoices |= has_invoices;
         has_invoices
+    }
+
+    /// Takes a `head` that `link` has had according to a holder. Both owners are told if the log lacks it once it has
+    /// caught up, which may be so already.
+    pub(super) fn check_returned_head(&mut self, now: Time, link: LinkId, head: Head) {
+        let state = &self.links[link.get_index()];
+        let own_count = state.replica.record.state.head.entry_count;
+        let Some(caught_up_count) = state.caught_up_count else { return self.mark_stale(link, head.entry_count) };
+        // The archive may not show the latest entries yet.
+        let stored = self.effects.archive.read_entries(link, head.entry_count.max(1), 1).pop();
+        if head.entry_count > own_count || (head.entry_count > 0 && stored.is_some_and(|own| own.get_head() != head)) {
+            self.report_lost_entries(now, link, head.entry_count.saturating_sub(caught_up_count).max(1));
+        }
     }
 
     /// Tells both owners that `link` has lost at least `lost_count` entries.

@@ -7,6 +7,7 @@
 mod download;
 mod endings;
 mod holder;
+mod holder_list;
 mod losses;
 mod upload;
 
@@ -26,7 +27,7 @@ use super::{Node, RequestId};
 use crate::ledger::{Effects, LedgerEffect, LedgerMessage, SignedHead, Violation};
 use crate::recovery::{
     HolderStatus, IGNORED_LOGS_KEY, LOCATOR_KEY, Locator, RECOVERY_VERSION, RESTORE_KEY, RecoveryKey, RecoveryMessage,
-    RecoveryOptions, RecoveryStatus,
+    RecoveryOptions, RecoveryStatus, SegmentHeader,
 };
 use crate::wire::Message;
 use crate::{Digest, LinkId, PublicKey, Time, TrustlineId, wire};
@@ -55,6 +56,7 @@ struct Progress {
 /// The state of one connection, from the peer's first message.
 #[derive(Default)]
 struct Session {
+    started_at: Time,
     /// The peer has sent its inventory.
     has_inventory: bool,
     /// The hash of the locator that the peer has.
@@ -64,6 +66,10 @@ struct Session {
     accepts_logs: bool,
     download: Option<Box<Download>>,
     upload: Option<Box<Upload>>,
+    /// The segment that awaits its answer.
+    in_flight: Option<SegmentHeader>,
+    /// The peer has discarded its segments to make room.
+    has_restarted_upload: bool,
 }
 
 /// The step that starts the comparison of a log.
@@ -129,6 +135,8 @@ pub(super) struct Recovery {
     unlisted_refusals: BTreeMap<String, UnlistedRefusal>,
     /// The partners that have refused the record on their last connection.
     refusing_links: BTreeSet<LinkId>,
+    /// The partners that run on this node's machine.
+    colocated_links: BTreeSet<LinkId>,
     /// The deadline of each barrier, and whether it also waits for the entries.
     barriers: Vec<(Time, RequestId, bool)>,
     held: HeldRecords,
@@ -183,7 +191,7 @@ impl Node {
             HolderStatus {
                 peer_key: self.get_peer_key(link),
                 stored_at: self.recovery.progress.get(&link).and_then(|progress| progress.stored_at),
-                is_current: session.is_some() && !self.has_pending_upload(link, false),
+                is_current: self.is_holder_current(link),
                 is_log_quota_used: session.is_some_and(|session| !session.accepts_logs),
             }
         };
@@ -257,7 +265,7 @@ impl Node {
         if self.recovery.key.is_none() || self.recovery.sessions.contains_key(&link) {
             return;
         }
-        self.recovery.sessions.insert(link, Session::default());
+        self.recovery.sessions.insert(link, Session { started_at: now, ..Session::default() });
         self.recovery.answers.remove(&link);
         self.recovery.refusing_links.remove(&link);
         if self.recovery.gate == (Gate::Closed { deadline: None }) {

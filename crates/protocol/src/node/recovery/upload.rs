@@ -1,7 +1,8 @@
-//! Chooses the holders, and keeps their segments current.
+//! Keeps the holders' segments current.
 //!
 //! Each connection to a holder starts with a snapshot of the settings, the trustlines and the outbox. Their changes follow
-//! within a second. New entries and heads follow after [`LOG_UPLOAD_DELAY`].
+//! within a second, and new entries after [`RECENT_UPLOAD_DELAY`]. Snapshots replace those small segments, so the entries
+//! follow again after [`LOG_UPLOAD_DELAY`], in segments that remain.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,13 +11,13 @@ use super::{Gate, PROGRESS_PREFIX, Session, format_link_key};
 use crate::ledger::{Head, Side, Violation};
 use crate::node::effects::Effect;
 use crate::node::records::PAGE_RECORD_COUNT;
-use crate::node::{Node, Output, RequestId, TrustlineView};
+use crate::node::{Node, Output, RequestId};
 use crate::recovery::{
-    ADDRESS_SECTION, ENDED_SECTION, Item, LOCATOR_KEY, LOG_UPLOAD_DELAY, Locator, LogPart, MAX_SEGMENT_BYTES,
-    PEER_KEY_SECTION, RecoveryMessage, Segment, SegmentHeader,
+    ENDED_SECTION, Item, LOG_UPLOAD_DELAY, LogPart, MAX_SEGMENT_BYTES, RECENT_UPLOAD_DELAY, RecoveryMessage, Segment,
+    SegmentHeader,
 };
-use crate::storage::{SETTING_PREFIX, Write, WriteBatch, format_setting_key, get_prefix_end};
-use crate::{Digest, LinkId, Time, wire};
+use crate::storage::{SETTING_PREFIX, StoredEntry, Write, WriteBatch, format_setting_key, get_prefix_end};
+use crate::{LinkId, Time, wire};
 
 /// The shortest time between two uploads of changed settings, unless a barrier waits or a document has ended.
 const UPLOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,22 +31,19 @@ const MAX_STEP_ITEMS: usize = 512;
 const PART_ENTRY_COUNT: usize = 160;
 /// A new snapshot follows once the changes exceed the last one by this.
 const SNAPSHOT_SLACK_BYTES: usize = 64 << 10;
-const MAX_LOCATOR_BLOCKS: usize = 16;
-/// A holder that is absent for longer than a weekend is replaced, if this node has itself run for [`MIN_UPTIME`].
-const MAX_ABSENCE: Duration = Duration::from_hours(3 * 24);
-const MIN_UPTIME: Duration = Duration::from_hours(1);
-/// Partners of closed trustlines fill the list only up to this, because half of the holders must answer after a loss.
-const MIN_HOLDER_COUNT: usize = 2;
+/// The owner is told of changes that no holder has stored for this long.
+const MAX_UNSTORED_DURATION: Duration = Duration::from_hours(24);
 
 /// How many entries of each link a holder has.
-type LogCounts = BTreeMap<LinkId, u64>;
+pub(super) type LogCounts = BTreeMap<LinkId, u64>;
 
 /// Names an [`Item`], whose value is read when it is sent.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum ItemKey {
     Setting(String),
-    Outbox(LinkId, u64),
     Trustline(LinkId),
+    Outbox(LinkId, u64),
+    RecentEntries(LinkId),
 }
 
 /// What has changed, until it is passed to the uploads.
@@ -53,7 +51,9 @@ enum ItemKey {
 pub(super) struct Changes {
     /// The links below this index are in the record.
     link_count: usize,
-    started_at: Time,
+    pub started_at: Time,
+    /// Since then, no holder has been current.
+    unstored_since: Option<Time>,
     /// The keys in the transaction in flight, and those that are durable.
     unwritten_keys: Vec<ItemKey>,
     keys: BTreeSet<ItemKey>,
@@ -61,23 +61,25 @@ pub(super) struct Changes {
     last_due_at: Option<Time>,
     /// The links with new entries, in the same two stages.
     unwritten_links: Vec<LinkId>,
+    recent_links: BTreeSet<LinkId>,
+    recent_due_at: Option<Time>,
     grown_links: BTreeSet<LinkId>,
     logs_due_at: Option<Time>,
     /// The locator has the latest settings of the holders.
     is_locator_current: bool,
     /// The connections that may need the locator, or have segments to discard.
-    unreviewed_links: BTreeSet<LinkId>,
+    pub unreviewed_links: BTreeSet<LinkId>,
     /// What a download has shown of a partner: its highest stamp, and its entries, unless it must discard them.
     holder_states: BTreeMap<LinkId, (Time, Option<LogCounts>)>,
 }
 
 impl Changes {
     pub fn new(started_at: Time, link_count: usize) -> Self {
-        Self { link_count, started_at, ..Self::default() }
+        Self { link_count, started_at, unstored_since: Some(started_at), ..Self::default() }
     }
 
     pub fn get_timeout(&self) -> Option<Time> {
-        self.keys_due_at.into_iter().chain(self.logs_due_at).min()
+        self.keys_due_at.into_iter().chain(self.recent_due_at).chain(self.logs_due_at).min()
     }
 
     /// Returns whether only entries wait for their upload.
@@ -101,6 +103,12 @@ pub(super) struct Upload {
     keys: BTreeSet<ItemKey>,
     /// The setting from which the running snapshot continues.
     scan_key: Option<String>,
+    /// The same for its outbox.
+    scan_position: Option<(LinkId, u64)>,
+    /// The holder has had everything at some time on this connection.
+    is_complete: bool,
+    /// A setting exceeds the size of a segment.
+    has_oversized_item: bool,
     is_snapshot_started: bool,
     is_snapshot_running: bool,
     snapshot_bytes: usize,
@@ -109,11 +117,11 @@ pub(super) struct Upload {
     /// The entries of each link that the holder has. Unless `has_all_counts`, the store has the others.
     log_counts: LogCounts,
     has_all_counts: bool,
+    /// The same with the entries among the latest snapshot and its changes.
+    recent_counts: LogCounts,
     /// See [`SegmentHeader::discards_logs`].
     discards_logs: bool,
-    /// The segment that awaits its answer.
-    in_flight: Option<SegmentHeader>,
-    /// The keys of the settings in that segment.
+    /// The keys of the settings in the segment that awaits its answer.
     in_flight_settings: Vec<String>,
 }
 
@@ -128,7 +136,9 @@ impl Node {
     pub fn submit_upload_barrier(&mut self, request: RequestId, includes_logs: bool, deadline: Time) {
         let changes = &mut self.recovery.changes;
         changes.keys_due_at = Some(Time::default());
-        changes.logs_due_at = includes_logs.then(Time::default).or(changes.logs_due_at);
+        if includes_logs {
+            (changes.recent_due_at, changes.logs_due_at) = (Some(Time::default()), Some(Time::default()));
+        }
         self.recovery.barriers.push((deadline, request, includes_logs));
     }
 
@@ -165,13 +175,16 @@ impl Node {
                 changes.keys_due_at = Some(now);
             }
             changes.keys.extend(std::mem::take(&mut changes.unwritten_keys));
+            changes.unstored_since.get_or_insert(now);
             let due_at = now + (self.write_state.pacer.get_pause() * UPLOAD_PAUSE_FACTOR).min(UPLOAD_INTERVAL);
             changes
                 .keys_due_at
                 .get_or_insert(changes.last_due_at.map_or(due_at, |time| due_at.max(time + UPLOAD_INTERVAL)));
         }
         if !changes.unwritten_links.is_empty() {
-            changes.grown_links.extend(changes.unwritten_links.drain(..));
+            changes.grown_links.extend(&changes.unwritten_links);
+            changes.recent_links.extend(changes.unwritten_links.drain(..));
+            changes.recent_due_at.get_or_insert(now + RECENT_UPLOAD_DELAY);
             changes.logs_due_at.get_or_insert(now + LOG_UPLOAD_DELAY);
         }
     }
@@ -180,11 +193,15 @@ impl Node {
     pub(super) fn advance_uploads(&mut self, now: Time) {
         self.pass_due_changes(now);
         if self.recovery.gate == Gate::Open && !self.is_restored() && self.recovery.recovered_outbox.is_none() {
+            self.restart_refused_upload();
             if self.choose_holders(now) | !std::mem::replace(&mut self.recovery.changes.is_locator_current, true) {
                 self.update_locator();
             }
             self.review_sessions();
             self.list_holders().into_iter().for_each(|link| self.send_next_segment(now, link));
+            if self.list_holders().into_iter().any(|link| self.is_holder_current(link)) {
+                self.recovery.changes.unstored_since = None;
+            }
         }
         let holders = if self.recovery.barriers.is_empty() { Vec::new() } else { self.list_holders() };
         let is_pending =
@@ -201,147 +218,66 @@ impl Node {
     fn pass_due_changes(&mut self, now: Time) {
         let holders = self.list_holders();
         let changes = &mut self.recovery.changes;
-        let [has_keys, has_logs] = [&mut changes.keys_due_at, &mut changes.logs_due_at]
-            .map(|time| time.take_if(|time| *time <= now).is_some());
-        if !has_keys && !has_logs {
-            return;
+        let [has_keys, has_recent, has_logs] =
+            [&mut changes.keys_due_at, &mut changes.recent_due_at, &mut changes.logs_due_at]
+                .map(|time| time.take_if(|time| *time <= now).is_some());
+        if has_keys || has_logs {
+            (changes.last_due_at, changes.is_locator_current) = (Some(now), false);
         }
-        (changes.last_due_at, changes.is_locator_current) = (Some(now), false);
-        let keys = std::mem::take(&mut changes.keys);
-        let links = if has_logs { std::mem::take(&mut changes.grown_links) } else { BTreeSet::new() };
-        for link in holders {
-            let Some(Session { upload: Some(upload), accepts_logs, .. }) = self.recovery.sessions.get_mut(&link) else {
-                continue;
-            };
+        let keys = if has_keys || has_logs { std::mem::take(&mut changes.keys) } else { BTreeSet::new() };
+        let recent_links = if has_recent { std::mem::take(&mut changes.recent_links) } else { BTreeSet::new() };
+        let grown_links = if has_logs { std::mem::take(&mut changes.grown_links) } else { BTreeSet::new() };
+        for holder in holders {
+            let Some(Session { upload: Some(upload), .. }) = self.recovery.sessions.get_mut(&holder) else { continue };
             upload.keys.extend(keys.iter().cloned());
-            upload.grown_links.extend(&links);
-            // Beyond the quota, the signed heads still show a peer that returns too short a log.
-            upload.keys.extend(links.iter().filter(|_| !*accepts_logs).copied().map(ItemKey::Trustline));
+            // A holder loses its own trustline only together with the record.
+            upload
+                .keys
+                .extend(recent_links.iter().filter(|link| **link != holder).copied().map(ItemKey::RecentEntries));
+            upload.grown_links.extend(&grown_links);
         }
+    }
+
+    /// Returns whether `link` is a connected holder that has the settings and the outbox.
+    pub(super) fn is_holder_current(&self, link: LinkId) -> bool {
+        self.find_upload(link).is_some() && !self.has_pending_upload(link, false)
+    }
+
+    fn find_upload(&self, link: LinkId) -> Option<&Upload> {
+        self.recovery.sessions.get(&link)?.upload.as_deref()
+    }
+
+    /// Returns whether this node needs no former holder: the connected holders have a complete record, or it wants none.
+    pub(super) fn has_complete_uploads(&self) -> bool {
+        let mut holders = self.list_holders();
+        holders.retain(|link| self.recovery.sessions.contains_key(link));
+        let is_complete = |link: &LinkId| self.find_upload(*link).is_some_and(|upload| upload.is_complete);
+        self.recovery.holder_count == 0 || (!holders.is_empty() && holders.iter().all(is_complete))
+    }
+
+    /// Returns whether the loss of the disk would lose settings or queued documents, and not only the latest ones: the
+    /// partners refuse the record, a setting is too large for it, or no holder has been current for a day.
+    pub fn is_record_unstored(&self, now: Time) -> bool {
+        let uploads = Vec::from_iter(self.list_holders().into_iter().filter_map(|link| self.find_upload(link)));
+        let is_refused = !self.recovery.refusing_links.is_empty() && uploads.is_empty();
+        let is_overdue = self.recovery.changes.unstored_since.is_some_and(|time| now - time > MAX_UNSTORED_DURATION);
+        let is_expected = self.recovery.holder_count > 0 && !self.links.is_empty() && !self.is_restored();
+        is_expected && (is_refused || is_overdue || uploads.iter().any(|upload| upload.has_oversized_item))
     }
 
     /// Returns whether `link` is a connected holder that lacks a setting or a document, or with `includes_logs` an entry.
     pub(super) fn has_pending_upload(&self, link: LinkId, includes_logs: bool) -> bool {
         let Some(session) = self.recovery.sessions.get(&link).filter(|_| !self.is_restored()) else { return false };
-        let Some(upload) = &session.upload else { return true };
+        let Some(upload) = &session.upload else { return !self.recovery.refusing_links.contains(&link) };
         let has_logs = session.accepts_logs && !upload.grown_links.is_empty();
         upload.is_snapshot_running
             || !(upload.keys.is_empty() && self.recovery.changes.keys.is_empty())
-            || upload.in_flight.is_some_and(|header| includes_logs || !header.is_log)
+            || session.in_flight.is_some_and(|header| includes_logs || !header.is_log)
             || (includes_logs && has_logs)
     }
 
-    fn may_hold(&self, link: LinkId) -> bool {
-        let trustline = self.get_trustline(link);
-        !(trustline.is_blocked
-            || self.excluded_trustlines.contains(&trustline.id)
-            || self.recovery.refusing_links.contains(&link))
-    }
-
-    fn is_long_absent(&self, now: Time, link: LinkId) -> bool {
-        let stored_at = self.recovery.progress.get(&link).and_then(|progress| progress.stored_at);
-        let state = &self.links[link.get_index()];
-        let seen_at = state.disconnected_at.map(|time| time.shift(self.wall_clock_offset)).or(stored_at);
-        let absence = now.shift(self.wall_clock_offset) - seen_at.unwrap_or(self.recovery.locator.changed_at);
-        state.connection.is_none() && now - self.recovery.changes.started_at > MIN_UPTIME && absence > MAX_ABSENCE
-    }
-
-    /// Drops the holders that may no longer hold, and fills the list with connected partners. Returns whether it changed.
-    fn choose_holders(&mut self, now: Time) -> bool {
-        let (old_holders, count) = (self.list_holders(), self.recovery.holder_count);
-        let eligible = old_holders.iter().copied().filter(|&link| self.may_hold(link));
-        let (absent, present): (Vec<_>, Vec<_>) = eligible.partition(|&link| self.is_long_absent(now, link));
-        let is_candidate = |link: &LinkId, session: &Session| {
-            session.has_inventory
-                && !old_holders.contains(link)
-                && self.get_trustline(*link).is_synced
-                && self.may_hold(*link)
-        };
-        let candidates = self.recovery.sessions.iter().filter(|(link, session)| is_candidate(link, session));
-        let is_open = |link: &LinkId| !self.get_trustline(*link).is_side_closed();
-        let partners = present.into_iter().chain(candidates.map(|(link, _)| *link));
-        let mut holders = BTreeSet::from_iter(partners.clone().chain(absent).filter(is_open).take(count));
-        let missing_count = count.min(MIN_HOLDER_COUNT).saturating_sub(holders.len());
-        holders.extend(partners.filter(|link| !is_open(link)).take(missing_count));
-        if holders == BTreeSet::from_iter(old_holders.iter().copied()) {
-            return false;
-        }
-        self.retain_former_holders(now);
-        self.recovery.changes.unreviewed_links.extend(old_holders.iter().chain(&holders));
-        self.recovery.locator.holders = holders.into_iter().map(|link| (self.get_peer_key(link), None)).collect();
-        self.recovery.locator.changed_at =
-            now.shift(self.wall_clock_offset).max(self.recovery.locator.changed_at.shift(1));
-        true
-    }
-
-    /// The bootstrap has the private key, which stays out of the ledger.
-    pub(super) fn store_locator(&mut self) {
-        self.write_value(LOCATOR_KEY.into(), &Locator { bootstrap: String::new(), ..self.recovery.locator.clone() });
-        self.effects.require_sync();
-    }
-
-    /// Returns whether the sealed locator has changed.
-    pub(super) fn seal_locator(&mut self) -> bool {
-        let sealed = self.recovery.key.as_ref().map(|key| key.seal(&[], &self.recovery.locator)).unwrap_or_default();
-        std::mem::replace(&mut self.recovery.sealed_locator, sealed) != self.recovery.sealed_locator
-    }
-
-    /// Enters the current addresses of the holders into the locator. After a change, every connected partner gets it.
-    fn update_locator(&mut self) {
-        let views = Vec::from_iter(self.list_holders().into_iter().map(|link| self.get_trustline(link)));
-        let list_keys = |view: &TrustlineView<'_>| {
-            let sections =
-                [(ADDRESS_SECTION, view.record.peer_key.to_string()), (PEER_KEY_SECTION, view.id.to_string())];
-            sections.map(|(section, key)| format_setting_key(section, &key))
-        };
-        let mut settings = Vec::from_iter(views.iter().flat_map(list_keys).filter_map(|key| self.find_record(&key)));
-        // A firm without other partners can have blocked its only holder, which then has the only record.
-        if views.is_empty() {
-            let prefix = format_setting_key(PEER_KEY_SECTION, "");
-            settings = self.effects.archive.read_records(&prefix, &get_prefix_end(&prefix), MAX_LOCATOR_BLOCKS);
-        }
-        // A firm that has never had a holder sends no locator. Its local copy then names the partners to dial.
-        if self.recovery.locator.changed_at == Time::default() {
-            let prefix = format_setting_key(ADDRESS_SECTION, "");
-            settings.extend(self.effects.archive.read_records(&prefix, &get_prefix_end(&prefix), PAGE_RECORD_COUNT));
-        }
-        let holders = views.iter().map(|view| (view.record.peer_key, view.record.dial_address.clone())).collect();
-        (self.recovery.locator.holders, self.recovery.locator.settings) = (holders, settings);
-        if self.seal_locator() {
-            self.store_locator();
-            self.recovery.changes.unreviewed_links.extend(self.recovery.sessions.keys());
-        }
-    }
-
-    /// Sends the locator to the partners that lack it, starts the uploads, and makes former holders discard theirs.
-    fn review_sessions(&mut self) {
-        let links = std::mem::take(&mut self.recovery.changes.unreviewed_links);
-        let digest = (!links.is_empty()).then(|| Digest::compute(&[&self.recovery.sealed_locator]));
-        for link in links {
-            let is_holder = self.is_holder(link);
-            let session = self.recovery.sessions.get_mut(&link);
-            let Some(session) = session.filter(|session| session.has_inventory && session.download.is_none()) else {
-                continue;
-            };
-            let lacks_locator = self.recovery.locator.changed_at != Time::default()
-                && std::mem::replace(&mut session.locator_digest, digest) != digest;
-            let (needs_upload, is_former) =
-                (is_holder && session.upload.is_none(), !is_holder && std::mem::take(&mut session.has_segments));
-            if lacks_locator {
-                self.send_recovery_message(link, RecoveryMessage::Locator(self.recovery.sealed_locator.clone()));
-            }
-            let holder_state = self.recovery.changes.holder_states.remove(&link);
-            if needs_upload {
-                self.start_upload(link, holder_state);
-            } else if is_former {
-                self.send_recovery_message(link, RecoveryMessage::Discard);
-                self.recovery.progress.entry(link).and_modify(|progress| progress.stored_at = None);
-                self.delete_records(format_log_count_prefix(link));
-            }
-        }
-    }
-
-    fn start_upload(&mut self, link: LinkId, holder_state: Option<(Time, Option<LogCounts>)>) {
+    pub(super) fn start_upload(&mut self, link: LinkId) {
+        let holder_state = self.recovery.changes.holder_states.remove(&link);
         let has_all_counts = holder_state.is_some();
         let (max_stamp, log_counts) = holder_state.unwrap_or((Time::default(), Some(LogCounts::new())));
         let (discards_logs, log_counts) = (log_counts.is_none(), log_counts.unwrap_or_default());
@@ -354,18 +290,18 @@ impl Node {
             discards_logs,
             ..Upload::default()
         };
-        self.start_snapshot(&mut upload);
+        self.start_snapshot(link, &mut upload);
         self.recovery
             .sessions
             .entry(link)
             .and_modify(|session| (session.upload, session.has_segments) = (Some(upload.into()), true));
     }
 
-    fn start_snapshot(&self, upload: &mut Upload) {
-        for link in self.iter_links() {
-            let positions = self.list_outbox(link).map(|pending| ItemKey::Outbox(link, pending.position));
-            upload.keys.extend(positions.chain([ItemKey::Trustline(link)]));
-        }
+    fn start_snapshot(&self, holder: LinkId, upload: &mut Upload) {
+        upload.keys.extend(self.iter_links().map(ItemKey::Trustline));
+        upload.keys.extend(self.iter_links().filter(|link| *link != holder).map(ItemKey::RecentEntries));
+        (upload.scan_position, upload.recent_counts, upload.has_oversized_item) =
+            (Some((LinkId(0), 0)), LogCounts::new(), false);
         (upload.scan_key, upload.is_snapshot_started, upload.is_snapshot_running) =
             (Some(SETTING_PREFIX.into()), false, true);
         (upload.snapshot_bytes, upload.change_bytes) = (0, 0);
@@ -373,17 +309,21 @@ impl Node {
 
     fn send_next_segment(&mut self, now: Time, link: LinkId) {
         let Some(session) = self.recovery.sessions.get_mut(&link) else { return };
-        let Some(mut upload) = session.upload.take_if(|upload| upload.in_flight.is_none()) else { return };
-        let is_log = upload.keys.is_empty() && !upload.is_snapshot_running;
-        let items = match (is_log, session.accepts_logs) {
-            (false, _) => self.collect_changes(&mut upload),
-            (true, true) => self.collect_entries(link, &mut upload),
-            (true, false) => Vec::new(),
-        };
-        if is_log && items.is_empty() {
-            self.recovery.needs_review |= !upload.grown_links.is_empty() && self.recovery.sessions[&link].accepts_logs;
-        } else {
+        let Some(mut upload) = session.upload.take_if(|_| session.in_flight.is_none()) else { return };
+        let accepts_logs = session.accepts_logs;
+        let has_changes = !upload.keys.is_empty() || upload.is_snapshot_running;
+        let mut items = if has_changes { self.collect_changes(link, &mut upload) } else { Vec::new() };
+        let is_log = items.is_empty() && !upload.is_snapshot_running;
+        if is_log && accepts_logs {
+            items = self.collect_entries(link, &mut upload);
+        }
+        if !is_log || !items.is_empty() {
             self.send_segment(now, link, &mut upload, is_log, items);
+        } else if accepts_logs && !upload.grown_links.is_empty() {
+            self.recovery.needs_review = true;
+        } else if !std::mem::replace(&mut upload.is_complete, true) {
+            self.recovery.changes.unreviewed_links.extend(self.recovery.sessions.keys());
+            self.recovery.needs_review = true;
         }
         self.recovery.sessions.entry(link).and_modify(|session| session.upload = Some(upload));
     }
@@ -399,7 +339,9 @@ impl Node {
             is_log,
             starts_snapshot: !std::mem::replace(&mut upload.is_snapshot_started, true),
             discards_logs: std::mem::take(&mut upload.discards_logs),
-            ends_snapshot: upload.is_snapshot_running && upload.scan_key.is_none() && upload.keys.is_empty(),
+            ends_snapshot: upload.is_snapshot_running
+                && (upload.scan_key.is_none() && upload.scan_position.is_none())
+                && upload.keys.is_empty(),
         };
         let find_key = |item: &Item| if let Item::Setting(record) = item { Some(record.key.clone()) } else { None };
         upload.in_flight_settings = items.iter().filter_map(find_key).collect();
@@ -410,15 +352,15 @@ impl Node {
                 bytes.len();
         }
         upload.is_snapshot_running &= !header.ends_snapshot;
-        upload.in_flight = Some(header);
+        self.recovery.sessions.entry(link).and_modify(|session| session.in_flight = Some(header));
         self.write_value(format_link_key(PROGRESS_PREFIX, link), &progress);
         self.effects.require_sync();
         self.send_recovery_message(link, RecoveryMessage::Store(header, bytes));
     }
 
-    fn collect_changes(&self, upload: &mut Upload) -> Vec<Item> {
+    fn collect_changes(&self, holder: LinkId, upload: &mut Upload) -> Vec<Item> {
         if !upload.is_snapshot_running && upload.change_bytes > upload.snapshot_bytes + SNAPSHOT_SLACK_BYTES {
-            self.start_snapshot(upload);
+            self.start_snapshot(holder, upload);
         }
         if let Some(start) =
             upload.scan_key.take_if(|_| upload.keys.first().is_none_or(|key| !matches!(key, ItemKey::Setting(_))))
@@ -427,21 +369,34 @@ impl Node {
             upload.scan_key = records.get(PAGE_RECORD_COUNT - 1).map(|record| format!("{}\0", record.key));
             upload.keys.extend(records.into_iter().map(|record| ItemKey::Setting(record.key)));
         }
+        if let Some((first_link, position)) = upload.scan_position.take_if(|_| upload.keys.len() < MAX_STEP_ITEMS) {
+            let list_keys = |link: LinkId| {
+                let start = if link == first_link { position } else { 0 };
+                self.links[link.get_index()].replica.list_stored_positions(start).map(move |position| (link, position))
+            };
+            let mut keys = self.iter_links().skip(first_link.get_index()).flat_map(list_keys);
+            upload
+                .keys
+                .extend(keys.by_ref().take(MAX_STEP_ITEMS).map(|(link, position)| ItemKey::Outbox(link, position)));
+            upload.scan_position = keys.next();
+        }
         let (mut items, mut byte_count) = (Vec::new(), 0);
         while byte_count < SEGMENT_BYTES
             && let Some(key) = upload.keys.pop_first()
         {
-            let Some(item) = self.read_item(key) else { continue };
+            let Some(item) = self.read_item(holder, upload, key) else { continue };
             let item_bytes = wire::encode(&item).len();
             if item_bytes < MAX_SEGMENT_BYTES - 2 * SEGMENT_BYTES {
                 byte_count += item_bytes;
                 items.push(item);
+            } else {
+                upload.has_oversized_item = true;
             }
         }
         items
     }
 
-    fn read_item(&self, key: ItemKey) -> Option<Item> {
+    fn read_item(&self, holder: LinkId, upload: &mut Upload, key: ItemKey) -> Option<Item> {
         match key {
             ItemKey::Setting(key) => self.find_record(&key).map(Item::Setting),
             ItemKey::Outbox(link, position) => {
@@ -452,7 +407,30 @@ impl Node {
                 let record = self.get_trustline(link).record;
                 Some(Item::Trustline(record.peer_key, record.dial_address.clone(), record.peer_head))
             }
+            ItemKey::RecentEntries(link) => {
+                let log_count = self.get_log_count(holder, upload, link);
+                let missing_count = self.get_trustline(link).record.state.head.entry_count.saturating_sub(log_count);
+                // Many entries need no small segment first. Beyond the quota, the signed head still proves their loss.
+                if missing_count > PART_ENTRY_COUNT as u64
+                    || (missing_count > 0 && !self.recovery.sessions[&holder].accepts_logs)
+                {
+                    upload.grown_links.insert(link);
+                    return self.read_item(holder, upload, ItemKey::Trustline(link));
+                }
+                let part =
+                    self.read_log_part(link, upload.recent_counts.get(&link).map_or(0, |count| *count).max(log_count))?;
+                upload.recent_counts.insert(link, part.start.entry_count + part.entries.len() as u64);
+                upload.keys.insert(ItemKey::RecentEntries(link));
+                Some(Item::Entries(self.get_peer_key(link), part))
+            }
         }
+    }
+
+    /// Returns how many entries of `link` are in the segments that `holder` keeps for good.
+    fn get_log_count(&self, holder: LinkId, upload: &mut Upload, link: LinkId) -> u64 {
+        let has_all_counts = upload.has_all_counts;
+        let read_count = || self.find_value(&format_link_key(&format_log_count_prefix(holder), link)).unwrap_or(0);
+        *upload.log_counts.entry(link).or_insert_with(|| if has_all_counts { 0 } else { read_count() })
     }
 
     /// Returns the next entries that `holder` lacks, and records that it has them. If they do not arrive, its last stamp
@@ -461,15 +439,13 @@ impl Node {
         let (prefix, mut items, mut byte_count) = (format_log_count_prefix(holder), Vec::new(), 0);
         for _ in 0..MAX_STEP_ITEMS {
             let Some(&link) = upload.grown_links.first().filter(|_| byte_count < SEGMENT_BYTES) else { break };
-            let (key, has_all_counts) = (format_link_key(&prefix, link), upload.has_all_counts);
-            let read_count = || if has_all_counts { 0 } else { self.find_value(&key).unwrap_or(0) };
-            let count = upload.log_counts.entry(link).or_insert_with(read_count);
-            let Some(part) = self.read_log_part(link, *count) else {
+            let Some(part) = self.read_log_part(link, self.get_log_count(holder, upload, link)) else {
                 upload.grown_links.pop_first();
                 continue;
             };
-            *count += part.entries.len() as u64;
-            self.write_value(key, count);
+            let count = part.start.entry_count + part.entries.len() as u64;
+            upload.log_counts.insert(link, count);
+            self.write_value(format_link_key(&prefix, link), &count);
             byte_count += wire::encode(items.push_mut(Item::Entries(self.get_peer_key(link), part))).len();
         }
         items
@@ -487,8 +463,15 @@ impl Node {
             return None;
         }
         let mut entries = archive.read_entries(link, entry_count + 1, PART_ENTRY_COUNT.min(limit as usize));
-        // A follower's log must end at an entry that the sequencer has signed.
-        while entries.pop_if(|last| trustline.side == Side::Follower && last.sequencer_signature.is_none()).is_some() {}
+        // A follower's log must end at an entry that the sequencer has signed. A batch of the largest ones fits a segment.
+        let may_end = |stored: &StoredEntry| trustline.side == Side::Sequencer || stored.sequencer_signature.is_some();
+        let mut byte_count = 0;
+        let is_last = |stored: &StoredEntry| {
+            byte_count += wire::encode(&stored.entry).len();
+            byte_count >= SEGMENT_BYTES && may_end(stored)
+        };
+        let last_index = entries.iter().position(is_last).or_else(|| entries.iter().rposition(may_end))?;
+        entries.truncate(last_index + 1);
         let end = entries.last()?.get_head();
         let start = match entry_count {
             0 => Head::from_trustline(trustline.id),
@@ -502,22 +485,23 @@ impl Node {
     pub(super) fn handle_upload_result(&mut self, link: LinkId, accepts_logs: Option<bool>) -> Result<(), Violation> {
         let session =
             self.recovery.sessions.get_mut(&link).ok_or("an answer about the recovery record without a session")?;
-        let upload = session.upload.as_mut().filter(|upload| upload.in_flight.is_some());
-        let upload = upload.ok_or("an answer to a segment that this node has not sent")?;
-        let is_complete =
-            upload.in_flight.take().is_some_and(|header| header.ends_snapshot) || !upload.is_snapshot_running;
-        for key in std::mem::take(&mut upload.in_flight_settings).iter().filter(|_| accepts_logs.is_some()) {
-            self.recovery.unlisted_refusals.get_mut(key).map(|refusal| refusal.holders.insert(link));
+        let header = session.in_flight.take().ok_or("an answer to a segment that this node has not sent")?;
+        self.recovery.needs_review = true;
+        let Some(accepts_logs) = accepts_logs else {
+            // A later segment could end a snapshot that lacks this one.
+            session.upload = None;
+            self.recovery.refusing_links.insert(link);
+            return Ok(());
+        };
+        session.accepts_logs = accepts_logs;
+        let Some(upload) = &mut session.upload else { return Ok(()) };
+        for key in std::mem::take(&mut upload.in_flight_settings) {
+            self.recovery.unlisted_refusals.get_mut(&key).map(|refusal| refusal.holders.insert(link));
         }
-        match accepts_logs {
-            Some(accepts_logs) => session.accepts_logs = accepts_logs,
-            None => drop(self.recovery.refusing_links.insert(link)),
-        }
-        if is_complete && accepts_logs.is_some() {
+        if header.ends_snapshot || !upload.is_snapshot_running {
             let progress = self.recovery.progress.entry(link).or_default();
             progress.stored_at = Some(progress.sent_stamp);
         }
-        self.recovery.needs_review = true;
         Ok(())
     }
 }

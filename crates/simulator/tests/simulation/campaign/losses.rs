@@ -311,8 +311,8 @@ fn regression_seed_of_an_unregistered_link_breaks_no_promise() {
     Scenario::with_losses(22_010_091, WORKING_WEEK).run().unwrap();
 }
 
+/// It has shown bug 9606 while the holders got entries only every five minutes.
 #[test]
-#[should_panic(expected = "bug 9606: short faults")]
-fn lost_edge_splits_no_initiator_that_has_lost_its_disk() {
-    Scenario::with_losses(22_010_247, WORKING_WEEK).run().expect("bug 9606");
+fn regression_seed_of_a_lost_edge_breaks_no_promise() {
+    Scenario::with_losses(22_010_247, WORKING_WEEK).run().unwrap();
 }
