@@ -1,4 +1,3 @@
-# Expected failure: bug 11219
 """A copy of a directory serves its API before its first handshake, which takes about a second on a link with a round trip of 200 ms.
 It answers an invoice with `queued`, and then stops for good, so that invoice is never saved or listed as refused."""
 

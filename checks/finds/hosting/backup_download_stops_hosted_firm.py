@@ -1,4 +1,3 @@
-# Expected failure: bug 10311
 # Not in CI: its trigger depends on timing
 """A hosted firm uses under half of its disk quota. Each backup that its owner downloads needs two temporary copies in the firm's directory,
 which the host counts, so it stops the firm during the download."""

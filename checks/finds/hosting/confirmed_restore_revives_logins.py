@@ -1,4 +1,3 @@
-# Expected failure: bug 10305
 """A firm revokes a token and an invitation, loses its disk, restores a backup while its partners are off, and confirms the restore, which
 is documented to end all earlier logins and unused invitations. A holder with an older record then returns, and both work again."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10302
 """`host export` prints the only copy of the export's phrase. If its standard output is a pipe whose reader has ended, it discards the
 phrase, deletes the firm with its key, and exits with 0."""
 

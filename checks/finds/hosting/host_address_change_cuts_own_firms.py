@@ -1,4 +1,3 @@
-# Expected failure: bug 10316
 """The operator changes the host's port for peers in host.toml. Its firms keep dialing each other at the old address, so every trustline between
 them stays down, although the host runs both ends."""
 

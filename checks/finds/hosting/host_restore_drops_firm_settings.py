@@ -1,4 +1,3 @@
-# Expected failure: bug 10313
 """A host's backups lack each firm's hosting.toml. After `host import`, a firm that the operator had stopped runs again, and invitation links
 create firms beyond max_invited_firms, because each invited firm now counts as an added one."""
 

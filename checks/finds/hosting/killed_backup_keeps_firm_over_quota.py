@@ -1,4 +1,3 @@
-# Expected failure: bug 10317
 """A hosted firm at 60% of its disk quota is killed while its owner downloads a backup. The temporary files stay, the host refuses to start the
 firm because of them, and only that start would delete them, so the firm stays down."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10308
 """docs/hosting.md says that a killed `host export` leaves the firm stopped, and to delete its file and repeat it. A kill after the firm's
 directory is renamed leaves no firm, so that procedure deletes the only copy."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10307
 """`host import` of an export replaces the firm's key and so its recovery phrase, but prints no phrase and the node never asks its owner to
 read one. The owner's downloaded backups are encrypted with that unseen phrase, so after the host's loss neither they nor `recover` work."""
 

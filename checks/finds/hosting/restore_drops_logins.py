@@ -1,4 +1,3 @@
-# Expected failure: bug 10301
 """A firm with three connected holders loses its directory and restores a backup. All holders answer and the node resumes, but every
 named login, API token and open invitation that is older than the backup is gone for good, and nothing reports it."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10206
 """On a restored node that waits for its holder, `block` takes the partner's key from the backup and overwrites the record's block of its current key.
 When the holder returns, the partner is not blocked, and its stolen key gets an invoice saved."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10213
 # Not in CI: it needs release 0.4.0
 """CHANGELOG.md promises plain backups until the owner of an upgraded directory has run `recovery-phrase`. Daily backups are encrypted with
 that phrase at once, so after a lost disk none of them can be restored."""

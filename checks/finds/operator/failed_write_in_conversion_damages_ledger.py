@@ -1,4 +1,3 @@
-# Expected failure: bug 10215
 # Not in CI: it needs release 0.4.0
 """One sync fails during the first start after `restore` of a backup of release 0.4.0. The node ignores that its switch to WAL mode has failed,
 converts the ledger without writing its checksums, and from then on refuses it as corrupt. The script needs strace."""

@@ -1,4 +1,3 @@
-# Expected failure: bug 10209
 """A restored node that still waits for its holders accepts a complete export, and resolves `--set-offs-through DAY` against the exports
 of its backup. When the holders return, the statement is saved and deducts the set-offs of the later export a second time."""
 

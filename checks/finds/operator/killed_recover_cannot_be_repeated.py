@@ -1,4 +1,3 @@
-# Expected failure: bug 10214
 """`recover` is killed while it switches its new ledger to WAL mode. Every repeat then fails with "attempt to write a readonly database", and
 the directory has no config.toml to run. The script needs strace."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10212
 """An old copy of a directory, whose holder is off, writes its old source into a log that has the later one. After the holder has returned
 the later choice, `sinbrook source` says typed, while that trustline stays with books and books no payment."""
 

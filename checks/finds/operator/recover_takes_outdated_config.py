@@ -1,4 +1,3 @@
-# Expected failure: bug 10204
 """`recover` takes config.toml from the one partner that it asks. If that partner was off when the owner changed the file, the firm
 returns with its old settings although all holders have the new ones: it clears debt although `clearing = false`, and announces its old name."""
 

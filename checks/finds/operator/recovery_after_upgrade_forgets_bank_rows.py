@@ -1,4 +1,3 @@
-# Expected failure: bug 10210
 # Not in CI: it needs release 0.4.0
 """The bank rows of release 0.4.0 stay in transfers.sqlite, which the recovery record lacks. After an upgrade and `recover`, an invoice
 that a skipped bank credit has paid is no longer held, and is set off."""

@@ -1,4 +1,3 @@
-# Expected failure: bug 10203
 """After `restore` of a backup, all three holders answer and the node resumes by itself, but every login, named API token and
 unused invitation from before the backup is gone, although the holders' record has them."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10429
 """An owner replaces a mistyped account of a supplier. An older copy of the data directory then starts while the three holders are off, and its run pays the mistyped account."""
 
 import shutil

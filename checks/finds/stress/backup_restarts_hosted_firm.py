@@ -1,4 +1,3 @@
-# Expected failure: bug 11115
 # Not in CI: its trigger depends on timing
 """The owner of a hosted firm that uses about 70% of its disk quota downloads a backup. The two temporary copies count against the quota,
 so the host stops the firm, which cuts a longer backup off without an answer (O7)."""

@@ -7,16 +7,18 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use serde::de::DeserializeOwned;
 use sinbrook_platform::disk::sync_directory;
-use sinbrook_platform::files::{build_private_options, create_private_directory, read_text_file, write_private_file};
+use sinbrook_platform::files::{
+    build_private_options, create_private_directory, is_temporary_file, read_text_file, write_private_file,
+};
 use sinbrook_platform::hosting::{is_own_file, read_own_program, restrict_to_owner};
 use sinbrook_protocol::Digest;
+use sinbrook_store::backup::HOSTING_FILE_NAME;
 use sinbrook_store::config::{IDENTITY_FILE_NAME, generate_key_line};
 
 use crate::certificates::{SELF_SIGNED_FILE_NAMES, create_self_signed_files, load_files};
 use crate::settings::{CertificateSource, FirmSettings, HostSettings, validate_id};
 
 const SETTINGS_FILE_NAME: &str = "host.toml";
-const FIRM_SETTINGS_FILE_NAME: &str = "hosting.toml";
 
 /// A host directory, with the settings that it had when it was opened.
 #[derive(Clone)]
@@ -89,17 +91,27 @@ impl HostDirectory {
         self.path.join("firms").join(id)
     }
 
+    /// Returns the path at which the data directory of the firm `id` stays after its export.
+    pub fn get_exported_path(&self, id: &str) -> PathBuf {
+        self.path.join("exported").join(id)
+    }
+
     /// Reads the `hosting.toml` of the firm `id`.
     pub fn read_firm(&self, id: &str) -> anyhow::Result<FirmSettings> {
         validate_id(id)?;
         ensure!(self.get_firm_path(id).exists(), "the host has no firm {id}; see `sinbrook host list`");
-        read_toml(&self.get_firm_path(id).join(FIRM_SETTINGS_FILE_NAME))
+        read_toml(&self.get_firm_path(id).join(HOSTING_FILE_NAME))
     }
 
-    /// Returns the total size of the files of the firm `id`.
+    /// Returns the total size of the files of the firm `id`, without the copies of a backup in progress. A node writes one
+    /// backup at a time, and its start deletes those of a killed one.
     pub fn measure_disk_bytes(&self, id: &str) -> u64 {
         let entries = fs::read_dir(self.get_firm_path(id)).into_iter().flatten().flatten();
-        entries.flat_map(|entry| entry.metadata()).map(|metadata| metadata.len()).sum()
+        entries
+            .filter(|entry| !is_temporary_file(entry))
+            .flat_map(|entry| entry.metadata())
+            .map(|metadata| metadata.len())
+            .sum()
     }
 
     /// Returns the path of the installed `program`.
@@ -151,7 +163,7 @@ impl HostDirectory {
 
 /// Replaces the `hosting.toml` in `data_directory` atomically and durably.
 pub(crate) fn write_firm(data_directory: &Path, settings: &FirmSettings) -> anyhow::Result<()> {
-    Ok(write_private_file(data_directory, FIRM_SETTINGS_FILE_NAME, &toml::to_string(settings)?)?)
+    Ok(write_private_file(data_directory, HOSTING_FILE_NAME, &toml::to_string(settings)?)?)
 }
 
 /// Renames `source` to `target`, and syncs the directories of both.

@@ -11,7 +11,7 @@ use sinbrook_platform::files::create_private_directory;
 use sinbrook_platform::process::spawn_cleanup_process;
 use sinbrook_protocol::Signer;
 use sinbrook_store::backup::{Encryption, PendingBackup};
-use sinbrook_store::config::{Config, load_identity};
+use sinbrook_store::config::{Config, generate_token, load_identity};
 use sinbrook_store::initialization::initialize_data_directory;
 use sinbrook_store::phrase::RecoveryPhrase;
 use sinbrook_store::restore::{Restoration, restore_backup};
@@ -90,7 +90,7 @@ fn create_firm(
     )?;
     let setup_link = create_setup_link(directory, &id, &lock.staging_path)?;
     let invitation = invitation.map(|record| InvitationRecord { setup_link: setup_link.clone(), ..record });
-    let status = admit_firm(directory, lock, &id, program, invitation)?;
+    let status = admit_firm(directory, lock, &id, FirmSettings { invitation, ..build_settings(lock, program)? })?;
     Ok(NewFirm { id, setup_link: Some(setup_link), status })
 }
 
@@ -118,7 +118,13 @@ pub fn import_firm(
     let file_id = path.file_stem().and_then(|stem| stem.to_str()).filter(|id| has_id && validate_id(id).is_ok());
     let id = choose_id(directory, id.or(file_id), &restoration.config.name)?;
     let setup_link = restoration.new_key.as_ref().map(|_| create_setup_link(directory, &id, &lock.staging_path));
-    let (setup_link, status) = (setup_link.transpose()?, admit_firm(directory, &lock, &id, program, None)?);
+    let settings = match &restoration.hosting_text {
+        Some(text) => {
+            FirmSettings { public_key, program, ..toml::from_str(text).context("the backup's hosting.toml")? }
+        }
+        None => build_settings(&lock, program)?,
+    };
+    let (setup_link, status) = (setup_link.transpose()?, admit_firm(directory, &lock, &id, settings)?);
     Ok((NewFirm { id, setup_link, status }, restoration))
 }
 
@@ -127,17 +133,19 @@ fn create_setup_link(directory: &HostDirectory, id: &str, data_directory: &Path)
     Ok(format!("{}/{fragment}", directory.settings.format_url(Some(id))))
 }
 
+/// Returns the default settings of the firm in the staging directory.
+fn build_settings(lock: &CommandLock, program: String) -> anyhow::Result<FirmSettings> {
+    let public_key = load_identity(&lock.staging_path)?.get_public_key();
+    Ok(FirmSettings { public_key, program, stopped: false, max_memory_mb: None, max_disk_mb: None, invitation: None })
+}
+
 /// Makes the staging directory the firm `id`, and starts it.
 fn admit_firm(
     directory: &HostDirectory,
     lock: &CommandLock,
     id: &str,
-    program: String,
-    invitation: Option<InvitationRecord>,
+    settings: FirmSettings,
 ) -> anyhow::Result<Option<FirmStatus>> {
-    let public_key = load_identity(&lock.staging_path)?.get_public_key();
-    let settings =
-        FirmSettings { public_key, program, stopped: false, max_memory_mb: None, max_disk_mb: None, invitation };
     write_firm(&lock.staging_path, &settings)?;
     rename_durably(&lock.staging_path, &directory.get_firm_path(id))?;
     // The firm exists, so the caller must get its secrets in any case.
@@ -233,8 +241,11 @@ pub fn upgrade_firm(
     Ok(true)
 }
 
-/// Stops the firm `id`, writes its export to the new file `path`, and deletes it. `report_phrase` gets the phrase of that
-/// file first. After a failure the firm runs again.
+/// Stops the firm `id`, writes its export to the new file `path`, and moves its directory out of `firms`. `report_phrase`
+/// gets the phrase of that file first. After a failure the firm runs again.
+///
+/// Nothing tells whether the file and its phrase reach the owner. So the directory stays until the operator deletes it, and
+/// a repeat writes the export from there.
 pub fn export_firm(
     directory: &HostDirectory,
     id: &str,
@@ -242,7 +253,8 @@ pub fn export_firm(
     report_phrase: impl FnOnce(&RecoveryPhrase) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let lock = directory.lock_commands()?;
-    let (settings, data_directory) = (directory.read_firm(id)?, directory.get_firm_path(id));
+    validate_id(id)?;
+    let (firm_path, exported_path) = (directory.get_firm_path(id), directory.get_exported_path(id));
     ensure!(!path.exists(), "{} exists, and an export never replaces a file", path.display());
     let parent =
         std::path::absolute(path)?.parent().map(Path::canonicalize).transpose().context(path.display().to_string())?;
@@ -250,20 +262,27 @@ pub fn export_firm(
         !parent.is_some_and(|path| path.starts_with(&directory.path)),
         "write the export outside the host directory"
     );
-    let write_export = || {
-        apply_settings(directory, id, &FirmSettings { stopped: true, ..settings.clone() })?;
-        let phrase = RecoveryPhrase::load(&data_directory)?;
-        write_backup_file(&data_directory, path, Encryption::ForMove)?;
+    let write_export = |data_directory: &Path| {
+        let phrase = RecoveryPhrase::load(data_directory)?;
+        write_backup_file(data_directory, path, Encryption::ForMove)?;
         let check =
             restore_backup(path, &lock.staging_path, Some(phrase.clone())).context("the export does not restore");
         // An export that outlives its firm's next start would restore an old ledger as the current one.
         check.and_then(|_| report_phrase(&phrase)).inspect_err(|_| drop(fs::remove_file(path)))
     };
-    if let Err(error) = write_export() {
-        apply_settings(directory, id, &settings).ok();
-        return Err(error);
+    if exported_path.exists() && !firm_path.exists() {
+        write_export(&exported_path)?;
+    } else {
+        let settings = directory.read_firm(id)?;
+        create_private_directory(&directory.get_exported_path(""))?;
+        if exported_path.exists() {
+            // An earlier firm has had this id.
+            rename_durably(&exported_path, &exported_path.with_extension(&generate_token()[..8]))?;
+        }
+        apply_settings(directory, id, &FirmSettings { stopped: true, ..settings.clone() })
+            .and_then(|()| write_export(&firm_path))
+            .inspect_err(|_| drop(apply_settings(directory, id, &settings)))?;
+        rename_durably(&firm_path, &exported_path)?;
     }
-    fs::remove_dir_all(&lock.staging_path)?;
-    rename_durably(&data_directory, &lock.staging_path)?;
     reload_firm(directory, id).map(drop)
 }

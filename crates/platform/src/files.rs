@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
 
-use crate::disk::replace_file;
+use crate::disk::{lock_directory, replace_file};
 
 /// An error of the operating system on a file or directory.
 #[derive(Debug, thiserror::Error)]
@@ -55,13 +55,24 @@ pub fn create_private_directory(path: &Path) -> Result<(), FileError> {
     Ok(())
 }
 
-/// Creates a private directory in `parent` for the incomplete output of a command.
-pub fn create_partial_directory(parent: &Path) -> Result<TempDir, FileError> {
+/// Creates a private directory in `parent` for the incomplete output of a command, and deletes those that a power loss has
+/// left there. Returns it with the lock that marks it as in use, if the file system has locks.
+pub fn create_partial_directory(parent: &Path) -> Result<(TempDir, Option<File>), FileError> {
+    let entries = fs::read_dir(parent).into_iter().flatten().flatten();
+    for entry in entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(PARTIAL_PREFIX)) {
+        // Its writer takes the lock before it creates the first file.
+        let has_temporary_file = |files: fs::ReadDir| files.flatten().any(|file| is_temporary_file(&file));
+        if fs::read_dir(entry.path()).is_ok_and(has_temporary_file) && lock_directory(&entry.path()).is_ok() {
+            fs::remove_dir_all(entry.path()).ok();
+        }
+    }
     let mut builder = tempfile::Builder::new();
     #[cfg(unix)]
     builder.permissions(fs::Permissions::from_mode(0o700));
     let directory = builder.prefix(PARTIAL_PREFIX).tempdir_in(parent).map_err(attach_path(parent))?;
-    create_private_directory(directory.path()).map(|()| directory)
+    create_private_directory(directory.path())?;
+    let lock = lock_directory(directory.path()).ok();
+    Ok((directory, lock))
 }
 
 /// Returns the text of a file.
@@ -116,13 +127,16 @@ pub fn write_private_file(directory: &Path, file_name: &str, text: &str) -> Resu
 /// not delete it, because its writer lacks the directory's lock.
 pub const PARTIAL_PREFIX: &str = ".partial-";
 
-/// Deletes the temporary copies of the ledger that an interrupted download or restore has left in `data_directory`.
-pub fn remove_temporary_files(data_directory: &Path) {
+/// Returns whether `entry` is a temporary copy of the ledger, as a backup or a restore writes it.
+pub fn is_temporary_file(entry: &fs::DirEntry) -> bool {
     // `tempfile` appends six random characters to its prefix, and SQLite may append a suffix.
     let is_temporary = |name: &str| name.starts_with(".tmp") && name.trim_end_matches("-journal").len() == 10;
-    for entry in fs::read_dir(data_directory).into_iter().flatten().flatten() {
-        if entry.file_name().to_str().is_some_and(is_temporary) {
-            fs::remove_file(entry.path()).ok();
-        }
+    entry.file_name().to_str().is_some_and(is_temporary)
+}
+
+/// Deletes the temporary copies of the ledger that an interrupted download or restore has left in `data_directory`.
+pub fn remove_temporary_files(data_directory: &Path) {
+    for entry in fs::read_dir(data_directory).into_iter().flatten().flatten().filter(is_temporary_file) {
+        fs::remove_file(entry.path()).ok();
     }
 }

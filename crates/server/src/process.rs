@@ -26,10 +26,12 @@ use sinbrook_service::recovery::build_recovery_options;
 use sinbrook_sqlite::temporary_files::set_temporary_directory;
 use sinbrook_store::DirectoryError;
 use sinbrook_store::config::{Config, ConfigError, IDENTITY_FILE_NAME, load_identity};
+use sinbrook_store::config_merge::merge_config;
 use sinbrook_store::database::{Store, StoreError, check_conversion, is_ledger_owner, lock_directory};
 use sinbrook_store::duplicate_marker::{check_duplicate_marker, write_duplicate_marker};
 use sinbrook_store::local_settings::LocalSettings;
 use sinbrook_store::peer_list::PeerList;
+use sinbrook_store::transfer_archive::convert_archive;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 
@@ -124,6 +126,7 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<(), RunErr
         return Err(RunError::FileLimit(get_file_limit()));
     }
     let nice = ThreadPriority::get_current().read_nice();
+    let mut api_socket = None;
     loop {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
@@ -131,7 +134,8 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<(), RunErr
             // A blocking thread would inherit the boost of the HTTP thread.
             .on_thread_start(move || ThreadPriority::get_current().set_nice(nice))
             .build()?;
-        let must_restart = runtime.block_on(serve_node(data_directory, directory_lock.try_clone()?, &options));
+        let must_restart =
+            runtime.block_on(serve_node(data_directory, directory_lock.try_clone()?, &options, &mut api_socket));
         runtime.shutdown_background();
         remove_temporary_files(data_directory);
         if !must_restart? {
@@ -140,8 +144,14 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<(), RunErr
     }
 }
 
-/// Runs the node until it stops, and returns whether it must start again.
-async fn serve_node(data_directory: &Path, directory_lock: File, options: &RunOptions) -> Result<bool, RunError> {
+/// Runs the node until it stops, and returns whether it must start again. `api_socket` stays open until the next run, so
+/// that clients wait for a restart and are not refused.
+async fn serve_node(
+    data_directory: &Path,
+    directory_lock: File,
+    options: &RunOptions,
+    api_socket: &mut Option<std::net::TcpListener>,
+) -> Result<bool, RunError> {
     let (stop_signal, exit_signal) = (watch_stop_signals()?, watch_stop_signals()?);
     handle_file_size_signal()?;
     let (config, identity) = (Config::load(data_directory)?, load_identity(data_directory)?);
@@ -151,13 +161,21 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: &RunOp
     }
     check_conversion(data_directory, read_wall_clock())?;
     let mut store = Store::open_locked(data_directory, directory_lock)?;
+    let config = merge_config(&mut store, data_directory, config, options.hosting.is_some())?;
+    if let Err(error) = convert_archive(&mut store, data_directory) {
+        tracing::warn!("the recovery record lacks the bank rows of the previous release: {error}");
+    }
     let (local_settings, peer_list) = load_settings(&mut store, &config)?;
     let schedule = config.get_clearing_schedule(&local_settings);
     schedule.hours.map(|_| sinbrook_store::clearing::get_time_zone_name()).transpose().map_err(io::Error::other)?;
     let peer_runtime = PeerRuntime::start(peer_list.get_records().len())?;
     let bind_peer_port = |address| peer_runtime.run_in_context(|| bind_port("listen_address", address));
     let peer_listener = config.listen_address.map(bind_peer_port).transpose()?;
-    let api_listener = bind_port("api_address", config.api_address)?;
+    let socket = match api_socket.take().filter(|socket| socket.local_addr().ok() == Some(config.api_address)) {
+        Some(socket) => socket,
+        None => bind_port("api_address", config.api_address)?.into_std()?,
+    };
+    let api_listener = TcpListener::from_std(api_socket.insert(socket).try_clone()?)?;
 
     let public_key = identity.get_public_key();
     let host_address = options.hosting.as_ref().map(|hosting| hosting.advertised_address.clone());
@@ -165,7 +183,7 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: &RunOp
     let ((dial_sender, dial_requests), (event_sender, recovery_events)) =
         (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let key_text = read_text_file(&data_directory.join(IDENTITY_FILE_NAME)).map_err(ConfigError::from)?;
-    let recovery_options = build_recovery_options(&config, key_text);
+    let recovery_options = build_recovery_options(data_directory, &config, key_text);
     let (engine, handle) = Engine::new(
         peers.clone(),
         store,

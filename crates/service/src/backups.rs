@@ -83,8 +83,8 @@ fn write_due_backup(data_directory: &Path, directory: &Path, first_key: PublicKe
         return Ok(());
     }
     let path = directory.join(format!("{}{}", format_prefix(first_key), now.strftime(TIME_FORMAT)));
-    // Only encrypted bytes reach the directory, which may be a shared one. A killed run's file is overwritten.
-    let backup = create_temporary_backup(data_directory, data_directory, Encryption::Always)?;
+    // The directory may be a shared one, so it gets only the finished bytes. A killed run's file is overwritten.
+    let backup = create_temporary_backup(data_directory, data_directory, Encryption::OncePhraseIsKnown)?;
     let partial_path = directory.join(format!("{PARTIAL_PREFIX}{}", format_prefix(first_key)));
     let copy_backup = || {
         let mut file = build_private_options().truncate(true).open(&partial_path)?;

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use sinbrook_engine::event_loop::authors::AUTHOR;
 use sinbrook_formats::bank_details::normalize_bank_details;
 use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
-use sinbrook_protocol::ledger::{BankDetails, Document, DocumentBody};
+use sinbrook_protocol::ledger::{BankDetails, Document, DocumentBody, DocumentKind, Side};
 use sinbrook_protocol::node::TrustlineView;
-use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
+use sinbrook_protocol::{Amount, LinkId, Node, Time, TrustlineId};
 use sinbrook_reconciliation::payments::{BANK_DETAILS_PREFIX, LogReader, find_stated_bank_details};
 use sinbrook_reports::{Page, PeerReference, Search};
 use sinbrook_store::database::Reader;
@@ -123,7 +123,7 @@ impl Service {
     pub async fn set_bank_details(self: &Arc<Self>, details: BankDetails) -> Result<OwnBankDetails, ServiceError> {
         let details = normalize_bank_details(details).map_err(ServiceError::invalid)?;
         // A repeat is stated again, because a thief with an earlier key may have stated another account meanwhile.
-        let stated = StatedBankDetails { number: format!("{BANK_DETAILS_PREFIX}{}", read_wall_clock().0), details };
+        let stated = StatedBankDetails { number: format_number(read_wall_clock()), details };
         build_statement(&stated).validate().map_err(ServiceError::invalid)?;
         let save_details = |local_settings: &mut LocalSettings| {
             local_settings.bank_details = Some(stated);
@@ -142,20 +142,31 @@ impl Service {
         tokio::spawn(async move {
             let mut informed_links = Arc::new(BTreeSet::new());
             loop {
+                service.wait_for_end_of_restore().await;
                 // The guard keeps these documents from following those of a later account.
                 let guard = service.start_plan().await;
                 if service.local_settings.get().bank_details.as_ref() != Some(&stated) {
                     return;
                 }
                 let (known_links, statement) = (informed_links.clone(), document.clone());
-                let list_links = move |node: &Node| -> Vec<_> {
+                let list_links = move |node: &Node| {
+                    let may_be_old = node.get_restored_at().is_some_and(|time| statement.number < format_number(time));
+                    let is_ready = |link| !(node.is_restored() || may_be_old && node.has_lost_disk(link));
                     let links = node.iter_links().filter(|link| !known_links.contains(link));
-                    let links = links.filter(|link| is_customer(node, *link, &statement) && !node.is_restored());
-                    links.map(|link| (link, node.find_own_document(link, &statement).is_none())).collect()
+                    let links =
+                        Vec::from_iter(links.filter(|&link| is_customer(node, link, &statement) && is_ready(link)));
+                    let due_links = links.iter().filter(|&&link| node.find_own_document(link, &statement).is_none());
+                    let due_links = Vec::from_iter(due_links.map(|&link| (link, node.get_trustline(link).side)));
+                    (links, due_links, may_be_old)
                 };
-                let links = service.engine.read_uncommitted(list_links).await;
-                Arc::make_mut(&mut informed_links).extend(links.iter().map(|(link, _)| *link));
-                let documents = links.iter().filter(|(_, is_due)| *is_due).map(|(link, _)| (*link, document.clone()));
+                let (links, mut due_links, may_be_old) = service.engine.read_uncommitted(list_links).await;
+                Arc::make_mut(&mut informed_links).extend(links);
+                if may_be_old && !due_links.is_empty() {
+                    let number = stated.number.clone();
+                    let remove_links = move |ledger: &_| remove_later_statements(ledger, due_links, &number);
+                    due_links = service.read_ledger(remove_links).await.unwrap_or_default();
+                }
+                let documents = due_links.into_iter().map(|(link, _)| (link, document.clone()));
                 service.submit_plan(guard, Vec::from_iter(documents)).await.ok();
                 tokio::time::sleep(CHECK_INTERVAL).await;
                 if commits.changed().await.is_err() {
@@ -245,6 +256,27 @@ impl Service {
         self.engine.store_decisions().await;
         Ok(results)
     }
+}
+
+/// Returns the number of an account that is stated at `time`. A later one sorts higher.
+fn format_number(time: Time) -> String {
+    format!("{BANK_DETAILS_PREFIX}{}", time.0)
+}
+
+/// Returns those of `links` on which a lost run of this firm has stated no later account than that with `number`.
+fn remove_later_statements(
+    ledger: &Reader,
+    links: Vec<(LinkId, Side)>,
+    number: &str,
+) -> Result<Vec<(LinkId, Side)>, ServiceError> {
+    let mut due_links = Vec::new();
+    for (link, side) in links {
+        let numbers = ledger.read_account(link, |_, log| {
+            log.list_numbers(side, DocumentKind::Account, BANK_DETAILS_PREFIX, usize::MAX)
+        })?;
+        due_links.extend(numbers.iter().all(|(other, _)| other.as_str() < number).then_some((link, side)));
+    }
+    Ok(due_links)
 }
 
 fn build_statement(stated: &StatedBankDetails) -> Document {

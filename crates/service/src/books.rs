@@ -82,13 +82,17 @@ impl ReportDatabase {
     fn catch_up(&self, ledger: &Reader) -> Result<Snapshot, ReportError> {
         let local_settings = self.local_settings.get();
         let write_offs = local_settings.write_offs.iter().map(|(id, write_off)| (*id, write_off.written_off_at));
-        let has_blocks = local_settings.peer_keys.values().any(|keys| keys.block.is_some());
+        let has_blocks = local_settings.peer_keys.values().any(|keys| keys.block.is_some())
+            || !local_settings.unkeyed_blocks.is_empty();
         let records = if has_blocks { LedgerReader::read_trustlines(ledger)? } else { Vec::new() };
         let blocks = records.into_iter().filter_map(|TrustlineRecord { peer_key, state, .. }| {
             let id = TrustlineId::from_keys(self.own_key, peer_key);
-            let keys = local_settings.peer_keys.get(&id)?;
-            let key = keys.get_policy().get_signing_key(&state, Side::from_keys(peer_key, self.own_key), peer_key);
-            Some((id, keys.block.as_ref().filter(|block| block.signing_key == key)?.blocked_at))
+            let key = local_settings.get_key_policy(id).get_signing_key(
+                &state,
+                Side::from_keys(peer_key, self.own_key),
+                peer_key,
+            );
+            Some((id, local_settings.find_key_block(id, key)?.blocked_at))
         });
         let departures = blocks.chain(write_offs).map(|(id, time)| (id, Time(time.as_microsecond())));
         self.projection.catch_up(ledger, &departures.collect())

@@ -9,12 +9,12 @@ use sinbrook_protocol::ledger::{SET_OFF_CLAUSE, Setting};
 use sinbrook_protocol::{Node, TrustlineId};
 use sinbrook_reports::settings::deserialize_present;
 use sinbrook_store::clearing::{ClearingHours, ClearingSchedule, Override, get_time_zone_name};
-use sinbrook_store::local_settings::{InvitationState, LocalSettings, WriteOff, validate_label};
+use sinbrook_store::local_settings::{LocalSettings, WriteOff, validate_label};
 use tokio::sync::watch;
 use utoipa::ToSchema;
 
 use crate::links::find_link;
-use crate::{Service, ServiceError};
+use crate::{Freshness, Service, ServiceError};
 
 /// The local time may step, as after a suspension or with daylight saving, so it is read this often.
 const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -56,6 +56,10 @@ impl Service {
         if let Some(hours) = change.hours.flatten() {
             hours.validate().and(get_time_zone_name()).map_err(ServiceError::invalid)?;
         }
+        if change.default_set_off.is_some() && change.enabled.is_none() {
+            // The terms are one setting, and the change takes its other fields from the stored one.
+            self.require_freshness(Freshness::Unverified, "a change of default_set_off").await?;
+        }
         let find_restore = |node: &Node| node.get_restored_at().filter(|_| node.is_restored());
         let confirmed_restore = self.engine.read_uncommitted(find_restore).await.filter(|_| change.enabled.is_some());
         let config = self.config.clone();
@@ -68,11 +72,8 @@ impl Service {
             if let Some(value) = change.hours {
                 local_settings.clearing_hours = Some(Override { value, configured: config.clearing_hours });
             }
-            // No holder has told whether they were used or revoked since.
-            local_settings.invitations.retain(|_, record| {
-                record.state != InvitationState::Open || Some(record.created_at) > confirmed_restore
-            });
-            local_settings.credentials.retain(|_, credential| Some(credential.issued_at) > confirmed_restore);
+            local_settings.confirmed_restore = local_settings.confirmed_restore.max(confirmed_restore);
+            local_settings.remove_access_before_restore();
             local_settings
                 .default_set_off
                 .to_settings()
@@ -88,6 +89,7 @@ impl Service {
         } else if change.enabled.is_some() {
             self.engine.update(move |node| node.confirm_outbox(now)).await;
         }
+        change.enabled.inspect(|_| self.gate.confirm_directory());
         self.engine.store_decisions().await;
         Ok(self.get_clearing().await)
     }

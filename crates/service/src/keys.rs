@@ -8,10 +8,12 @@ use sinbrook_engine::settings_store::SettingsWriter;
 use sinbrook_protocol::{Node, PublicKey, Signer, TrustlineId};
 use sinbrook_store::DirectoryError;
 use sinbrook_store::config::{Config, load_identity};
-use sinbrook_store::local_settings::{Block, LocalSettings, validate_label};
+use sinbrook_store::local_settings::{Block, LocalSettings, PeerKeys, validate_label};
 use utoipa::ToSchema;
 
+use crate::gate::Freshness;
 use crate::links::find_link;
+use crate::logins::Caller;
 use crate::own_key::replace_key_online;
 use crate::{ErrorCode, Service, ServiceError};
 
@@ -31,8 +33,18 @@ impl Service {
         OwnKeys { public_key: self.identity.get_public_key(), signing_key: self.identity.get_signing_key() }
     }
 
-    /// Replaces this firm's key and tokens if its key is `replaced_key`. The node must then restart.
-    pub async fn replace_own_key(self: Arc<Self>, replaced_key: PublicKey) -> Result<NewKey, ServiceError> {
+    /// Replaces this firm's key and tokens if its key is `replaced_key`. The node must then restart. The login of
+    /// `caller` continues with a new `password`, so that a lost response does not lock it out.
+    pub async fn replace_own_key(
+        self: Arc<Self>,
+        replaced_key: PublicKey,
+        caller: Caller,
+        password: Option<String>,
+    ) -> Result<NewKey, ServiceError> {
+        let new_password = match password {
+            Some(password) => Some(self.hash_next_password(&caller, &password).await?),
+            None => None,
+        };
         let (local_settings, is_restored) =
             (self.local_settings.clone(), self.engine.read_uncommitted(Node::is_restored).await);
         let replace_key = move |writer: &mut SettingsWriter| {
@@ -41,7 +53,7 @@ impl Service {
                 let message = format!("replaced_key {replaced_key} is not this firm's current key");
                 return Err(ServiceError::new(ErrorCode::Conflict, message));
             }
-            let result = replace_key_online(data_directory, writer, is_restored);
+            let result = replace_key_online(data_directory, writer, is_restored, new_password);
             // A failed replacement can have changed the files too.
             if result.is_ok()
                 || Config::load(data_directory).is_ok_and(|saved| saved.api_token != config.api_token)
@@ -65,12 +77,23 @@ impl Service {
         self.must_restart.subscribe().wait_for(|must_restart| *must_restart).await.ok();
     }
 
-    /// Blocks the current key of the peer of trustline `id`.
+    /// Blocks the current key of the peer of trustline `id`, or every key if the node may not know the current one.
     pub async fn block_peer(&self, id: TrustlineId, note: Option<String>) -> Result<Block, ServiceError> {
         note.iter().try_for_each(|note| validate_label("note", note)).map_err(ServiceError::invalid)?;
-        let read_key = move |node: &Node| find_link(node, id).map(|link| node.get_trustline(link).peer_signing_key);
-        let signing_key = self.engine.read_uncommitted(read_key).await?;
-        Ok(self.endpoint.change_peer_keys(id, move |keys| keys.block_key(signing_key, note)).await?)
+        let read_key = move |node: &Node| {
+            find_link(node, id).map(|link| (node.get_trustline(link).peer_signing_key, node.has_lost_disk(link)))
+        };
+        let (signing_key, has_lost_disk) = self.engine.read_uncommitted(read_key).await?;
+        let is_key_current = !has_lost_disk && self.read_freshness().await == Freshness::Current;
+        let block_key = move |settings: &mut LocalSettings| {
+            if is_key_current {
+                settings.unkeyed_blocks.remove(&id);
+                return settings.peer_keys.entry(id).or_default().block_key(signing_key, note);
+            }
+            let mut keys = PeerKeys { approved_key: None, block: settings.find_key_block(id, signing_key).cloned() };
+            settings.unkeyed_blocks.entry(id).insert_entry(keys.block_key(signing_key, note)).get().clone()
+        };
+        Ok(self.endpoint.change_peer_keys(id, block_key).await?)
     }
 
     /// Ends the block of the peer of trustline `id`. Without one, it accepts the peer's unproven invoices.
@@ -82,10 +105,12 @@ impl Service {
             Ok::<_, ServiceError>([view.peer_signing_key, logged_key])
         };
         let signing_keys = self.engine.read_uncommitted(read_keys).await?;
-        let block = self
-            .endpoint
-            .change_peer_keys(id, move |keys| keys.block.take_if(|block| signing_keys.contains(&block.signing_key)))
-            .await?;
+        let remove_blocks = move |settings: &mut LocalSettings| {
+            let keys = settings.peer_keys.get_mut(&id);
+            let block = keys.and_then(|keys| keys.block.take_if(|block| signing_keys.contains(&block.signing_key)));
+            settings.unkeyed_blocks.remove(&id).or(block)
+        };
+        let block = self.endpoint.change_peer_keys(id, remove_blocks).await?;
         let accept_invoices =
             move |node: &mut Node| find_link(node, id).is_ok_and(|link| node.accept_unproven_invoices(link));
         let is_changed = block.is_some() || self.engine.update(accept_invoices).await;
@@ -109,8 +134,11 @@ impl Service {
             return Err(ServiceError::invalid(format!("peer_key does not belong to trustline {id}")));
         }
         let local_settings = self.local_settings.get();
-        let is_blocked =
-            local_settings.peer_keys.get(&id).is_some_and(|keys| keys.get_policy().blocked_key == Some(signing_key));
+        let read_key = move |node: &Node| node.find_link(id).map(|link| node.get_trustline(link).peer_signing_key);
+        let is_current = self.engine.read_uncommitted(read_key).await == Some(signing_key);
+        let is_blocked = local_settings
+            .find_key_block(id, signing_key)
+            .is_some_and(|block| is_current || block.signing_key == signing_key);
         let shown_keys = self.endpoint.unapproved_keys.subscribe();
         let check_key = move |node: &Node| {
             if let Some(owner) = find_other_owner(node, &local_settings, id, signing_key) {
@@ -138,7 +166,11 @@ impl Service {
                            until one connects with it";
             return Err(ServiceError::new(ErrorCode::Implausible, message));
         }
-        self.endpoint.change_peer_keys(id, move |keys| keys.approved_key = Some(signing_key)).await?;
+        let approve_key = move |settings: &mut LocalSettings| {
+            settings.unkeyed_blocks.remove(&id);
+            settings.peer_keys.entry(id).or_default().approved_key = Some(signing_key);
+        };
+        self.endpoint.change_peer_keys(id, approve_key).await?;
         Ok(approval)
     }
 }

@@ -27,6 +27,7 @@ mod documents;
 mod downloads;
 mod error;
 mod exports;
+mod gate;
 mod imports;
 mod invitations;
 mod issuing;
@@ -73,7 +74,6 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{Mutex, Semaphore, watch};
 
 use crate::books::ReportDatabase;
-use crate::own_side::announce_profile;
 
 pub use account_codes::AccountResult;
 pub use bank::{BankOptions, PostedDay};
@@ -83,6 +83,7 @@ pub use clearing_state::find_state;
 pub use downloads::{Download, DownloadFile, ProvisionalQuery, StaleQuery};
 pub use error::{ErrorCode, ServiceError};
 pub use exports::{ExportQuery, StatementQuery};
+pub use gate::Freshness;
 pub use invitations::{AcceptReceipt, AcceptRequest, InvitationFilter, InvitationItem, InvitationPreview};
 pub use issuing::InvitationRequest;
 pub use keys::KeyApproval;
@@ -116,6 +117,7 @@ pub struct Service {
     /// The state of the daily backups, if the node writes them.
     backup_status: watch::Sender<Option<BackupStatus>>,
     must_restart: watch::Sender<bool>,
+    gate: gate::Gate,
     authenticator: logins::Authenticator,
     outbound: OutboundPolicy,
     notification_tasks: std::sync::Mutex<tokio::task::JoinSet<()>>,
@@ -145,10 +147,11 @@ impl Service {
         };
         let public_key = identity.get_public_key();
         let must_catch_up = identity.get_signing_key() != public_key || engine.read_uncommitted(may_lack_entries).await;
-        tokio::spawn(announce_profile(engine.clone(), config.get_profile(), must_catch_up));
+        std::sync::LazyLock::force(&logins::PROCESS_STARTED_AT);
         let (clearing, schedule) = watch::channel(config.get_clearing_schedule(&local_settings.get()));
         tokio::spawn(clearing::follow_schedule(engine.clone(), schedule));
         let service = Arc::new(Self {
+            gate: engine.read_uncommitted(gate::Gate::new).await,
             books: ReportDatabase::new(data_directory, public_key, engine.clone(), local_settings.clone()),
             engine,
             config: config.into(),
@@ -175,7 +178,7 @@ impl Service {
         if let Some(directory) = &service.config.backup_directory {
             tokio::spawn(service.clone().follow_backup_schedule(data_directory.join(directory)));
         }
-        tokio::spawn(service.clone().follow_recovery(recovery_events));
+        tokio::spawn(service.clone().follow_recovery(recovery_events, must_catch_up));
         tokio::spawn(service.endpoint.clone().resume_invitations());
         service
     }

@@ -12,8 +12,9 @@ use sinbrook_store::config::{
     CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, LOST_KEY_PREFIX, MAX_REPLACED_KEYS,
     generate_bound_token, generate_key_line, load_identity, parse_identity, set_tokens,
 };
+use sinbrook_store::config_merge::keep_own_profile;
 use sinbrook_store::database::{self, LEDGER_FILE_NAME, Store, StoreError, has_node_data};
-use sinbrook_store::local_settings::LocalSettings;
+use sinbrook_store::local_settings::{Credential, LocalSettings, Verifier};
 use sinbrook_store::phrase::RecoveryPhrase;
 
 /// Replaces the key of the stopped node in `data_directory`. `lost_key` is the first key of a firm that has lost any
@@ -61,17 +62,36 @@ pub fn read_phrase_offline(data_directory: &Path) -> Result<Option<RecoveryPhras
 }
 
 /// Replaces the key of the running node in `data_directory`, which must restart if its files have changed.
+/// `new_password` has the key of a login, and its hash under the new key.
 pub fn replace_key_online(
     data_directory: &Path,
     writer: &mut SettingsWriter,
     is_restored: bool,
+    new_password: Option<(String, Verifier)>,
 ) -> Result<NewKey, DirectoryError> {
     let key_text = build_key_text(data_directory, None, is_restored)?;
-    writer.apply_change(|local_settings| {
-        local_settings.remove_unused_invitations();
-        Ok::<_, ConfigError>(())
+    let signing_key = parse_identity(&key_text).expect("the text has valid lines and a new seed").get_signing_key();
+    let old_values = writer.apply_change(|settings| {
+        let old_values = (settings.credentials.clone(), settings.needs_phrase);
+        settings.remove_unused_invitations();
+        if let Some((key, verifier)) = new_password {
+            settings
+                .credentials
+                .insert(key, Credential { verifier, issued_at: settings.read_issue_time(), signing_key });
+            // That login reads the phrase after its next sign-in.
+            settings.needs_phrase = true;
+        }
+        Ok::<_, ConfigError>(old_values)
     })?;
-    write_new_secrets(data_directory, &key_text)
+    let result = write_new_secrets(data_directory, &key_text);
+    if result.is_err() && load_identity(data_directory).is_ok_and(|identity| identity.get_signing_key() != signing_key)
+    {
+        writer.apply_change(|settings| {
+            (settings.credentials, settings.needs_phrase) = old_values;
+            Ok::<_, ConfigError>(())
+        })?;
+    }
+    result
 }
 
 /// Fails if `data_directory` has the data of another firm than the one with `first_key`.
@@ -115,6 +135,7 @@ fn write_new_secrets(data_directory: &Path, key_text: &str) -> Result<NewKey, Di
     let mut document = Config::read_document(data_directory)?;
     let old_config_text = document.to_string();
     set_tokens(&mut document, &api_token, &read_only_api_token);
+    keep_own_profile(data_directory)?;
     // A full disk fails one of these two writes, before anything has changed.
     let key_file = StagedFile::create(data_directory, IDENTITY_FILE_NAME, key_text)?;
     let config_file = StagedFile::create(data_directory, CONFIG_FILE_NAME, &document.to_string())?;

@@ -70,8 +70,11 @@ impl Service {
     }
 
     /// Returns the id of the invitation `text`, if this firm has made it and it is open.
-    pub fn find_open_invitation(&self, text: &str) -> Result<String, ServiceError> {
+    pub async fn find_open_invitation(&self, text: &str) -> Result<String, ServiceError> {
         let id = text.parse::<Invitation>().map_err(ServiceError::invalid)?.get_id();
+        if let Some(created_at) = self.local_settings.get().invitations.get(&id).map(|record| record.created_at) {
+            self.check_restore(created_at).await?;
+        }
         match self.local_settings.get().invitations.get(&id) {
             Some(record) if record.state == InvitationState::Open && record.is_pending(read_wall_clock()) => Ok(id),
             _ => Err(ServiceError::new(

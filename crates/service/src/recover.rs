@@ -13,6 +13,7 @@ use sinbrook_store::DirectoryError;
 use sinbrook_store::config::{
     CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, generate_bound_token, load_identity,
 };
+use sinbrook_store::config_merge::{ConfigStamps, mark_config_as_old};
 use sinbrook_store::database::{self, Reader, Store};
 use sinbrook_store::peer_list::PeerRecord;
 use sinbrook_store::phrase::RecoveryPhrase;
@@ -25,6 +26,10 @@ pub struct FoundRecord {
     pub config: Config,
     /// The logs come only from the other ends of the trustlines.
     pub ignores_logs: bool,
+    /// The owner has given the addresses for peers, so they prevail over later ones of the holders.
+    pub has_new_addresses: bool,
+    /// The settings as the partner has them, which may be old.
+    found_config: (Config, ConfigStamps),
     key_text: String,
     signing_key: PublicKey,
     locator: Locator,
@@ -39,12 +44,21 @@ impl FoundRecord {
         let (partner_key, bytes) = answer.map_err(|error| DirectoryError::Unreachable(address.into(), error))?;
         let locator = bytes.and_then(|bytes| RecoveryKey::new(&identity).open_locator(&bytes));
         let bootstrap = locator.as_ref().and_then(|locator| serde_json::from_str(&locator.bootstrap).ok());
-        let (locator, Bootstrap { key_text, config }) =
+        let (locator, Bootstrap { key_text, config, stamps }) =
             locator.zip(bootstrap).ok_or(DirectoryError::NoRecord(address.into()))?;
         let signing_key = identity.get_signing_key();
         let [api_token, read_only_api_token] = [(); 2].map(|()| generate_bound_token(signing_key));
         let config = Config { api_token, read_only_api_token, ..config };
-        Ok(Self { config, ignores_logs: false, key_text, signing_key, locator, partner: (partner_key, address.into()) })
+        Ok(Self {
+            found_config: (config.clone(), stamps),
+            config,
+            ignores_logs: false,
+            has_new_addresses: false,
+            key_text,
+            signing_key,
+            locator,
+            partner: (partner_key, address.into()),
+        })
     }
 
     /// Writes `data_directory`, which keeps a `config.toml` that it has. The node then fetches the rest from its holders.
@@ -76,6 +90,8 @@ impl FoundRecord {
         store.commit(WriteBatch { writes })?;
         create_books(data_directory).map_err(attach_path(data_directory))?;
         if !path.exists() {
+            let edited_keys = if self.has_new_addresses { &["listen_address", "advertised_address"][..] } else { &[] };
+            mark_config_as_old(data_directory, &self.found_config.0, &self.found_config.1, edited_keys)?;
             self.config.save(data_directory)?;
         }
         Ok(Config::load(data_directory)?)

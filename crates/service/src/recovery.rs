@@ -1,5 +1,6 @@
 //! The recovery record at the firm's partners, and the phrase that opens it.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use sinbrook_formats::calendar::to_timestamp;
 use sinbrook_protocol::recovery::{HolderStatus, MAX_HOLDER_COUNT, RecoveryOptions};
 use sinbrook_protocol::{Node, Signer, TrustlineId};
 use sinbrook_store::config::{Config, ConfigError};
+use sinbrook_store::config_merge::{ConfigStamps, has_later_config, read_config_stamps};
 use sinbrook_store::database::Reader;
 use sinbrook_store::local_settings::LocalSettings;
 use sinbrook_store::peer_list::PeerList;
@@ -31,13 +33,17 @@ pub(crate) struct Bootstrap {
     pub key_text: String,
     /// The settings, with empty tokens.
     pub config: Config,
+    /// When each of them was edited. Release 0.5.0 has none.
+    #[serde(default)]
+    pub stamps: ConfigStamps,
 }
 
 /// Returns the options of a node with `config`, whose `identity.key` has `key_text`.
-pub fn build_recovery_options(config: &Config, key_text: String) -> RecoveryOptions {
+pub fn build_recovery_options(data_directory: &Path, config: &Config, key_text: String) -> RecoveryOptions {
     let holder_count = config.recovery_holder_count.unwrap_or(MAX_HOLDER_COUNT);
     let config = Config { api_token: String::new(), read_only_api_token: String::new(), ..config.clone() };
-    let bootstrap = serde_json::to_string(&Bootstrap { key_text, config }).expect("the settings have no map");
+    let bootstrap = serde_json::to_string(&Bootstrap { key_text, config, stamps: read_config_stamps(data_directory) })
+        .expect("every map key is a string");
     RecoveryOptions { holder_count, bootstrap }
 }
 
@@ -93,40 +99,71 @@ impl Service {
         self.local_settings.update(read_phrase).await
     }
 
-    /// Acts on the engine's `events` until the node stops.
-    pub(crate) async fn follow_recovery(self: Arc<Self>, mut events: UnboundedReceiver<RecoveryEvent>) {
-        let mut profile_task: Option<tokio::task::JoinHandle<()>> = None;
+    /// Acts on the engine's `events` until the node stops. With `must_catch_up`, the first announcement of the profile
+    /// waits for every log.
+    pub(crate) async fn follow_recovery(
+        self: Arc<Self>,
+        mut events: UnboundedReceiver<RecoveryEvent>,
+        must_catch_up: bool,
+    ) {
+        let spawn_announcement = |must_catch_up| {
+            let service = self.clone();
+            tokio::spawn(async move {
+                // The profile of a thief must not outlast the approval of the new key.
+                if service.identity.get_signing_key() == service.identity.get_public_key() {
+                    service.wait_for_end_of_restore().await;
+                }
+                announce_profile(service.engine.clone(), service.config.get_profile(), must_catch_up).await;
+            })
+        };
+        let mut profile_task = spawn_announcement(must_catch_up);
         while let Some(event) = events.recv().await {
+            profile_task.abort();
             if event == RecoveryEvent::SettingsRecovered {
                 // The node compares no log meanwhile, because the settings may forbid that.
-                while let Err(error) = self.reload_settings().await {
-                    tracing::warn!("cannot apply the settings of the recovery record: {error}");
+                let old_source = self.get_firm_view().source;
+                let has_later_config = loop {
+                    match self.reload_settings().await {
+                        Ok(has_later_config) => break has_later_config,
+                        Err(error) => tracing::warn!("cannot apply the settings of the recovery record: {error}"),
+                    }
                     tokio::time::sleep(RETRY_DELAY).await;
-                }
+                };
                 self.engine.apply_restrictions(self.local_settings.clone()).await;
+                if has_later_config {
+                    self.must_restart.send_replace(true);
+                    return;
+                }
                 self.apply_schedule().await;
+                self.follow_recovered_source(old_source);
                 self.follow_bank_details();
                 self.follow_channels();
                 self.engine.update(Node::handle_settings_applied).await;
                 tokio::spawn(self.endpoint.clone().resume_invitations());
             }
-            let task = tokio::spawn(announce_profile(self.engine.clone(), self.config.get_profile(), true));
-            profile_task.replace(task).inspect(|previous| previous.abort());
+            profile_task = spawn_announcement(true);
         }
     }
 
-    async fn reload_settings(&self) -> Result<(), ConfigError> {
+    /// Returns whether the merged settings have a later `config.toml`, which needs a restart.
+    async fn reload_settings(&self) -> Result<bool, ConfigError> {
         let (data_directory, peers) = (self.data_directory.clone(), self.endpoint.peers.clone());
         let reload = move |writer: &mut SettingsWriter| {
-            let read_settings = |reader: Reader| Ok((LocalSettings::read(&reader)?, PeerList::read(&reader)?));
-            let (local_settings, peer_list) =
+            let read_settings = |reader: Reader| {
+                Ok((
+                    LocalSettings::read(&reader)?,
+                    PeerList::read(&reader)?,
+                    has_later_config(&data_directory, &reader)?,
+                ))
+            };
+            let (local_settings, peer_list, has_later_config) =
                 Reader::open(&data_directory).and_then(read_settings).map_err(|error| ConfigError::Invalid {
                     path: data_directory.to_path_buf(),
                     message: error.to_string(),
                 })?;
             writer.replace_settings(local_settings);
             peers.merge_addresses(peer_list);
-            Ok(())
+            Ok(has_later_config)
         };
         self.local_settings.run_exclusively(reload).await
     }

@@ -1,5 +1,6 @@
 //! The source of the firm's receivables, and the invoices that its owner keeps out of set-offs.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use sinbrook_store::local_settings::LocalSettings;
 use utoipa::ToSchema;
 
 use super::transfers::{TransferFilter, TransferState};
-use super::{Service, ServiceError};
+use super::{Freshness, Service, ServiceError};
 use crate::links::find_body_link;
 
 /// The least time between two searches for trustlines that lack the firm's source.
@@ -73,7 +74,10 @@ impl Service {
         };
         let accounts = self.engine.read_uncommitted(read_accounts).await;
         let latest = accounts.iter().filter(|(source, ..)| *source != Source::Typed).max_by_key(|(_, day, _)| *day);
-        if let Some(&(source, day, _)) = latest.filter(|_| self.local_settings.get().source.is_none()) {
+        // On a restored node, that would replace the choice that a holder has yet to return.
+        if let Some(&(source, day, _)) = latest.filter(|_| self.local_settings.get().source.is_none())
+            && self.read_freshness().await != Freshness::Restored
+        {
             let store_source = move |local_settings: &mut LocalSettings| {
                 (local_settings.source, local_settings.bank_posted_through) =
                     (Some(source), day.filter(|_| source == Source::Bank));
@@ -147,6 +151,7 @@ impl Service {
         let (service, mut commits) = (self.clone(), self.engine.watch_commits());
         tokio::spawn(async move {
             while service.get_firm_view().source != Source::Typed {
+                service.wait_for_end_of_restore().await;
                 let guard = service.start_plan().await;
                 let firm = service.get_firm_view();
                 let list_links =
@@ -159,6 +164,36 @@ impl Service {
                     .filter(|_| firm.source != Source::Typed);
                 let document = Document { number: format_unique_number("source"), ..firm.build_source() };
                 service.submit_plan(guard, Vec::from_iter(links.map(|link| (link, document.clone())))).await.ok();
+                tokio::time::sleep(SOURCE_CHECK_INTERVAL).await;
+                if commits.changed().await.is_err() {
+                    return;
+                }
+            }
+        });
+    }
+
+    /// Gives the source that a holder has returned to each trustline that has the `old_source`, once it has caught up.
+    pub(crate) fn follow_recovered_source(self: &Arc<Self>, old_source: Source) {
+        let (service, mut commits, source) = (self.clone(), self.engine.watch_commits(), self.get_firm_view().source);
+        if source == old_source {
+            return;
+        } else if old_source == Source::Typed {
+            return self.follow_source();
+        }
+        tokio::spawn(async move {
+            let list_ids = |node: &Node| BTreeSet::from_iter(node.iter_links().map(|link| node.get_trustline(link).id));
+            let mut ids = service.engine.read_uncommitted(list_ids).await;
+            while !ids.is_empty() {
+                service.wait_for_end_of_restore().await;
+                let (guard, firm) = (service.start_plan().await, service.get_firm_view());
+                let mut accounts = service.read_selected_accounts(Some(ids.clone())).await;
+                accounts.retain(|account| account.has_caught_up && ids.remove(&account.id));
+                accounts.retain(|account| account.get_source().0 == old_source && firm.source != old_source);
+                let document = Document { number: format_unique_number("source"), ..firm.build_source() };
+                service
+                    .submit_plan(guard, Vec::from_iter(accounts.iter().map(|account| (account.link, document.clone()))))
+                    .await
+                    .ok();
                 tokio::time::sleep(SOURCE_CHECK_INTERVAL).await;
                 if commits.changed().await.is_err() {
                     return;

@@ -6,16 +6,18 @@ use std::process::Child;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
-use serde_json::json;
+use serde_json::{Value, json};
 use sinbrook_platform::process::spawn_cleanup_process;
 use sinbrook_platform::signals::watch_unignored_stop_signals;
 use sinbrook_protocol::PublicKey;
+use sinbrook_service::own_key::read_phrase_offline;
 use sinbrook_store::DirectoryError;
 use sinbrook_store::backup::{Encryption, PendingBackup};
 use sinbrook_store::phrase::RecoveryPhrase;
 use sinbrook_store::restore::{Restoration, restore_backup};
 
 use crate::action::block_on;
+use crate::phrase::{NEW_KEY_ADVICE, format_phrase, print_phrase};
 use crate::terminal::Stdout;
 
 /// What the owner of a restored data directory must do.
@@ -25,7 +27,7 @@ pub const CONFIRMATION_NOTE: &str = "The node takes its later settings from the 
 /// Returns what the owner of a firm that has moved, and so got `new_key`, must do.
 pub fn describe_move(new_key: PublicKey) -> String {
     format!(
-        "The move has replaced the firm's key, tokens and logins. The new key is {new_key}\nGive it to each trading \
+        "The move has replaced the firm's key, recovery phrase, tokens and logins. The new key is {new_key}\nGive it to each trading \
          partner in person or by telephone, for `sinbrook approve-key`. Their trustlines wait until then. \
          A partner that has no open port, or has moved too, also runs `sinbrook dial` with one of this firm's \
          `sinbrook addresses`."
@@ -84,7 +86,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             (format!("Wrote {}. {note}", arguments.file.display()), arguments)
         }
         Command::Restore(arguments) => {
-            let Restoration { config, notes, new_key } =
+            let Restoration { config, notes, new_key, .. } =
                 match restore_backup(&arguments.file, &arguments.data_directory, None) {
                     Err(error @ DirectoryError::NeedsPhrase) => {
                         let phrase = crate::phrase::ask_phrase().context(error)?;
@@ -93,24 +95,32 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                     result => result?,
                 };
             notes.iter().for_each(|note| eprintln!("{note}"));
-            let mut text = format!(
+            let text = format!(
                 "Restored {}. Make sure that its previous node is stopped, then run: sinbrook run --data-directory {}\n",
                 config.name,
                 arguments.data_directory.display()
             );
-            text += &match new_key {
-                Some(key) => {
-                    let phrase = RecoveryPhrase::load(&arguments.data_directory)?.to_string();
-                    describe_move(key) + "\n" + &crate::phrase::format_phrase(&phrase)
-                }
-                None => format!("It fetches everything since the backup from its peers.\n{CONFIRMATION_NOTE}"),
-            };
-            (text, arguments)
+            if let Some(key) = new_key {
+                return report_move(&arguments, text, key);
+            }
+            (format!("{text}It fetches everything since the backup from its peers.\n{CONFIRMATION_NOTE}"), arguments)
         }
     };
-    let result =
-        json!({"file": arguments.file.to_string_lossy(), "data_directory": arguments.data_directory.to_string_lossy()});
-    Ok(writeln!(Stdout, "{}", if arguments.json { format!("{result:#}") } else { text })?)
+    Ok(writeln!(Stdout, "{}", if arguments.json { format!("{:#}", describe_paths(&arguments)) } else { text })?)
+}
+
+fn describe_paths(arguments: &Arguments) -> Value {
+    json!({"file": arguments.file.to_string_lossy(), "data_directory": arguments.data_directory.to_string_lossy()})
+}
+
+/// Prints `text` with the `new_key` of a restored export and its phrase, and only then records that the owner has that.
+fn report_move(arguments: &Arguments, text: String, new_key: PublicKey) -> anyhow::Result<()> {
+    let (phrase, mut result) =
+        (RecoveryPhrase::load(&arguments.data_directory)?.to_string(), describe_paths(arguments));
+    (result["signing_key"], result["recovery_phrase"]) = (json!(new_key), json!(phrase));
+    let text = format!("{text}{}\n{}", describe_move(new_key), format_phrase(&phrase));
+    print_phrase(&if arguments.json { format!("{result:#}") } else { text }, NEW_KEY_ADVICE)?;
+    Ok(read_phrase_offline(&arguments.data_directory).map(drop)?)
 }
 
 /// Writes a backup to the new file `path`, and returns whether it is encrypted. The incomplete copy has the private key, so a stop signal deletes it, and

@@ -20,7 +20,7 @@ use sinbrook_store::phrase::RecoveryPhrase;
 use crate::backup::describe_move;
 use crate::init::FirmArguments;
 use crate::listing::print_table;
-use crate::phrase::ask_phrase;
+use crate::phrase::{ask_phrase, print_phrase};
 use crate::terminal::Stdout;
 
 /// Browsers and curl resolve this name and its subdomains to the loopback address.
@@ -70,7 +70,7 @@ enum Command {
     Backup(Selection),
     /// Back up each firm and restart it with this program, one at a time. The first failure ends the upgrade
     Upgrade(Selection),
-    /// Write a firm to a file with which it moves away, and delete it here
+    /// Write a firm to a file with which it moves away, and remove it from the host's firms
     Export {
         id: String,
         /// The new file [default: ID.export]
@@ -134,12 +134,18 @@ pub fn run_command(Arguments { host_directory, json, command }: Arguments) -> an
         true => writeln!(Stdout, "{value:#}"),
         false => writeln!(Stdout, "{text}"),
     };
+    let print_with_phrase = |(value, text): (Value, String), advice: &str| {
+        print_phrase(&if json { format!("{value:#}") } else { text }, advice)
+    };
     let directory = match &command {
         Command::Init(arguments) => HostDirectory::create(&path, build_settings(arguments)?)?,
         _ => HostDirectory::open(&path)?,
     };
     let (value, text) = match command {
-        Command::Init(_) => describe_host(&directory)?,
+        Command::Init(_) => {
+            let advice = format!("run `sinbrook recovery-phrase --data-directory {}`", path.display());
+            return print_with_phrase(describe_host(&directory)?, &advice);
+        }
         Command::Run(arguments) => return arguments.run_with_log(|| sinbrook_host::run_host(directory)),
         Command::Add { name, id, invitation, firm } => {
             let config = firm.build_config(&name, directory.settings.listen_address, false)?;
@@ -170,11 +176,12 @@ pub fn run_command(Arguments { host_directory, json, command }: Arguments) -> an
                 let text = format!(
                     "Wrote {}. Give it to the firm's owner, and separately this phrase, without which it is lost:\n\
                      {phrase}\nThe firm continues with `sinbrook restore` or `sinbrook host import`, which replace its \
-                     key, tokens and logins.",
-                    file.display()
+                     key, tokens and logins. Once it runs there, delete {}.",
+                    file.display(),
+                    directory.get_exported_path(&id).display()
                 );
                 let value = json!({"id": id, "file": file.to_string_lossy(), "recovery_phrase": phrase.to_string()});
-                Ok(print_result(value, text)?)
+                print_with_phrase((value, text), "the export is undone")
             });
         }
         Command::Import { files, id } => {
@@ -289,7 +296,12 @@ fn import_file(
         }
         result => result?,
     };
-    let (mut value, text) = describe_new_firm(directory, firm);
+    let settings = directory.read_firm(&firm.id)?;
+    let (mut value, mut text) = describe_new_firm(directory, firm);
+    for (name, limit) in [("max_memory_mb", settings.max_memory_mb), ("max_disk_mb", settings.max_disk_mb)] {
+        text.extend(limit.map(|limit| format!("\nThe backup has set its {name} to {limit}.")));
+        value[name] = json!(limit);
+    }
     value["signing_key"] = json!(restoration.new_key);
     Ok((value, text + "\n" + &restoration.new_key.map_or(crate::backup::CONFIRMATION_NOTE.into(), describe_move)))
 }

@@ -9,6 +9,7 @@ use sinbrook_store::DirectoryError;
 use sinbrook_store::database::StoreError;
 
 use crate::action::{ActionArguments, PeerArguments, ask_confirmation, find_trustline, send_with_question};
+use crate::phrase::{NEW_KEY_ADVICE, print_phrase};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -81,7 +82,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                 new_key.signing_key,
                 crate::phrase::format_phrase(&new_key.recovery_phrase)
             );
-            action.print_result(&json!(new_key), &text)
+            print_phrase(&if action.json { format!("{:#}", json!(new_key)) } else { text }, NEW_KEY_ADVICE)
         }
         Command::ApproveKey { peer, signing_key, action } => {
             let (client, peer_key) = (action.connection.connect()?, peer.parse().ok());

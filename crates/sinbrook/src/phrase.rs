@@ -1,11 +1,13 @@
 //! Asks for the recovery phrase, and prints it.
 
-use std::io::{self, IsTerminal, Read};
+use std::io::{self, IsTerminal, Read, Write};
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
 use sinbrook_store::phrase::RecoveryPhrase;
 
 pub const PHRASE_VARIABLE: &str = "SINBROOK_RECOVERY_PHRASE";
+/// What to do after [`print_phrase`] has failed on the phrase of a new key.
+pub const NEW_KEY_ADVICE: &str = "the key is replaced, so run `sinbrook recovery-phrase` and `sinbrook key`";
 const MAX_PHRASE_BYTES: u64 = 4096;
 
 /// Returns the phrase from the environment or from standard input. An argument would show in the list of processes.
@@ -21,6 +23,12 @@ pub fn ask_phrase() -> anyhow::Result<RecoveryPhrase> {
     }
     ensure!(!text.trim().is_empty(), "give the recovery phrase in {PHRASE_VARIABLE} or on standard input");
     text.parse().map_err(|message: String| anyhow!(message))
+}
+
+/// Prints `text`, which has a recovery phrase. Unlike other output, it fails with `advice` if the reader has ended.
+pub fn print_phrase(text: &str, advice: &str) -> anyhow::Result<()> {
+    let result = writeln!(io::stdout(), "{text}").and_then(|()| io::stdout().flush());
+    result.with_context(|| format!("cannot print the recovery phrase; {advice}"))
 }
 
 /// Returns `phrase` with what its owner must know.

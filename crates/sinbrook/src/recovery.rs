@@ -129,6 +129,8 @@ fn recover_directory(arguments: RecoverArguments) -> anyhow::Result<()> {
     let phrase = if has_key { RecoveryPhrase::load(data_directory)? } else { ask_phrase()? };
     let mut record = block_on(async { Ok(FoundRecord::fetch(&phrase, &arguments.partner).await?) })?;
     record.ignores_logs = arguments.without_logs;
+    record.has_new_addresses =
+        arguments.no_listen || arguments.listen_address.is_some() || arguments.advertised_address.is_some();
     let config = &mut record.config;
     config.api_address = arguments.api_address.unwrap_or(config.api_address);
     config.advertised_address = arguments

@@ -4,6 +4,7 @@ pub mod address;
 pub mod backup;
 pub mod clearing;
 pub mod config;
+pub mod config_merge;
 pub mod database;
 pub mod duplicate_marker;
 mod error;

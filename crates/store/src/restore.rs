@@ -6,6 +6,7 @@ use std::io;
 use std::path::Path;
 
 use rusqlite::Connection;
+use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_platform::files::{
     attach_path, create_private_directory, read_text_file, remove_temporary_files, write_private_file,
 };
@@ -16,11 +17,12 @@ use sinbrook_sqlite::checksums::{TrustedPages, fill_checksums};
 use tempfile::NamedTempFile;
 
 use crate::DirectoryError;
-use crate::backup::{EXPORT_MARKER_NAME, open_backup, persist_file, remove_checksum};
+use crate::backup::{EXPORT_MARKER_NAME, HOSTING_FILE_NAME, open_backup, persist_file, remove_checksum};
 use crate::config::{
     CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, MAX_REPLACED_KEYS, generate_bound_token,
     generate_key_line, is_bound_token, load_identity, parse_identity, set_tokens,
 };
+use crate::config_merge::{ConfigStamps, mark_config_as_old};
 use crate::database::{self, LEDGER_FILE_NAME, StoreError};
 use crate::phrase::RecoveryPhrase;
 use crate::transfer_archive::{move_corrupt_transfers, restore_transfers};
@@ -33,6 +35,8 @@ pub struct Restoration {
     pub notes: Vec<String>,
     /// The signing key that each partner must approve, if the file is an export.
     pub new_key: Option<PublicKey>,
+    /// The firm's `hosting.toml`, if a host has written the backup.
+    pub hosting_text: Option<String>,
 }
 
 /// Restores the backup at `path` into `data_directory`. The directory keeps its settings, and the later of the two keys.
@@ -65,7 +69,7 @@ pub fn restore_backup(
         io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => DirectoryError::Damaged(error.to_string()),
         _ => attach_path(path)(error).into(),
     })?;
-    let BackupFiles { key_text, identity, config_text, config, is_export } = unpack_backup(&ledger)?;
+    let BackupFiles { key_text, identity, config_text, config, is_export, hosting_text } = unpack_backup(&ledger)?;
     let mut key_order = compare_keys(&identity, data_directory)?;
     let mut new_key_text = matches!(key_order, KeyOrder::NoOwnKey | KeyOrder::BackupIsNewer).then(|| key_text.clone());
     if is_export && !matches!(key_order, KeyOrder::OwnIsNewer(_)) {
@@ -75,6 +79,9 @@ pub fn restore_backup(
         let text = new_key_text.insert(format!("{}\n{}", key_text.trim_end(), generate_key_line()));
         key_order = KeyOrder::OwnIsNewer(parse_identity(text).expect("the lines are valid").get_signing_key());
     }
+    if let KeyOrder::OwnIsNewer(_) = key_order {
+        end_secrets_of_replaced_key(ledger.path(), is_export)?;
+    }
     let mut notes = Vec::new();
     let new_config_text = choose_settings(data_directory, &identity, (&config, &config_text), key_order, &mut notes)?;
     let own_config = Config::parse(&new_config_text)
@@ -83,6 +90,9 @@ pub fn restore_backup(
     // The ledger of a new firm would keep the node from starting in restored mode.
     if ledger_path.exists() {
         fs::remove_file(&ledger_path).map_err(attach_path(&ledger_path))?;
+    }
+    if !is_export && !data_directory.join(CONFIG_FILE_NAME).exists() {
+        mark_config_as_old(data_directory, &config, &ConfigStamps::new(), &[])?;
     }
     // The tokens precede the key, so that an old token is never valid with a newer key.
     if Config::load(data_directory).ok().as_ref() != Some(&own_config) {
@@ -104,7 +114,8 @@ pub fn restore_backup(
     create_books(data_directory).map_err(attach_path(data_directory))?;
     persist_file(ledger, data_directory, &ledger_path)?;
     let new_key = is_export.then(|| load_identity(data_directory)).transpose()?;
-    Ok(Restoration { config: own_config, notes, new_key: new_key.map(|identity| identity.get_signing_key()) })
+    let new_key = new_key.map(|identity| identity.get_signing_key());
+    Ok(Restoration { config: own_config, notes, new_key, hosting_text })
 }
 
 /// What a backup has besides the ledger.
@@ -114,6 +125,7 @@ struct BackupFiles {
     config_text: String,
     config: Config,
     is_export: bool,
+    hosting_text: Option<String>,
 }
 
 /// Checks the copy of a backup in `file`, and turns it into the ledger of a restored node.
@@ -126,6 +138,7 @@ fn unpack_backup(file: &NamedTempFile) -> Result<BackupFiles, DirectoryError> {
     let has_checksum = remove_checksum(file)?;
     let mut files = extract_files(file.path()).map_err(describe_damage)?;
     let is_export = files.contains_key(EXPORT_MARKER_NAME);
+    let hosting_text = files.remove(HOSTING_FILE_NAME).filter(|_| !is_export);
     let mut take_file = |name| files.remove(name).ok_or_else(|| DirectoryError::Damaged(format!("it has no {name}")));
     let (key_text, config_text) = (take_file(IDENTITY_FILE_NAME)?, take_file(CONFIG_FILE_NAME)?);
     let identity = parse_identity(&key_text).ok_or_else(|| DirectoryError::Damaged("its key is malformed".into()))?;
@@ -133,7 +146,7 @@ fn unpack_backup(file: &NamedTempFile) -> Result<BackupFiles, DirectoryError> {
     if !has_checksum {
         database::verify_logs(file.path(), identity.get_public_key()).map_err(describe_damage)?;
     }
-    Ok(BackupFiles { key_text, identity, config_text, config, is_export })
+    Ok(BackupFiles { key_text, identity, config_text, config, is_export, hosting_text })
 }
 
 /// Returns the text of the directory's next `config.toml`. It has new tokens if the backup is restored elsewhere, because
@@ -206,8 +219,7 @@ fn has_replaced_key(identity: &Identity, key: PublicKey) -> bool {
 
 /// Checks the database at `path`, and returns the files that it has by name. Those of earlier releases become records.
 ///
-/// An invitation that was unused at the backup may have been used or revoked since, an acceptance may have ended, and a
-/// login may have been revoked. So only the recovery record brings them back.
+/// Its logins and invitations may have ended since. They stay, and restored mode suspends them until the holders have told.
 fn extract_files(path: &Path) -> Result<BTreeMap<String, String>, StoreError> {
     let connection = Connection::open(path)?;
     database::check_ledger(&connection, path)?;
@@ -219,13 +231,23 @@ fn extract_files(path: &Path) -> Result<BTreeMap<String, String>, StoreError> {
     if !files.contains_key(EXPORT_MARKER_NAME) {
         connection.execute("REPLACE INTO records VALUES (?, 0, x'')", [RESTORE_KEY])?;
     }
-    connection.execute_batch(
-        "DROP TABLE files;
-         DELETE FROM records WHERE value IS NOT NULL AND (key GLOB 'settings/contacts/acceptances/*'
+    connection.execute_batch("DROP TABLE files; COMMIT")?;
+    Ok(files)
+}
+
+/// Deletes the logins, unused invitations and waiting acceptances of the ledger at `path`, whose key is replaced. The key
+/// that follows an export has a phrase that nobody has seen.
+fn end_secrets_of_replaced_key(path: &Path, is_export: bool) -> Result<(), StoreError> {
+    let connection = Connection::open(path)?;
+    connection.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA secure_delete = ON")?;
+    if is_export {
+        let sql = "REPLACE INTO records VALUES ('settings/contacts/needs_phrase', ?, CAST('true' AS BLOB))";
+        connection.execute(sql, [read_wall_clock().0])?;
+    }
+    Ok(connection.execute_batch(
+        "DELETE FROM records WHERE value IS NOT NULL AND (key GLOB 'settings/contacts/acceptances/*'
              OR key GLOB 'settings/contacts/logins/*' OR key GLOB 'settings/contacts/credentials/*'
              OR (key GLOB 'settings/contacts/invitations/*'
-                 AND coalesce(CAST(value AS TEXT) ->> '$.state.accepted', CAST(value AS TEXT) ->> 'accepted_by') IS NULL));
-         COMMIT",
-    )?;
-    Ok(files)
+                 AND coalesce(CAST(value AS TEXT) ->> '$.state.accepted', CAST(value AS TEXT) ->> 'accepted_by') IS NULL))",
+    )?)
 }

@@ -8,15 +8,24 @@ use std::path::{Path, PathBuf};
 
 use jiff::ToSpan;
 use jiff::civil::Date;
-use rusqlite::{Connection, ErrorCode, OptionalExtension};
+use rusqlite::{Connection, ErrorCode, OptionalExtension, Row};
 use sinbrook_platform::files::{FileError, attach_path, create_private_file};
-use sinbrook_protocol::TrustlineId;
+use sinbrook_protocol::storage::{Record, Write, WriteBatch, format_setting_key};
+use sinbrook_protocol::{Digest, Time, TrustlineId};
 use sinbrook_reconciliation::payments::ArchivedTransfer;
 use sinbrook_sqlite::sql::query_rows;
+
+use crate::database::{Reader, Store, StoreError};
+use crate::local_settings::LocalSettings;
 
 /// Only a directory of an earlier release has it.
 pub const TRANSFERS_FILE_NAME: &str = "transfers.sqlite";
 const FORMAT_VERSION: i32 = 2;
+/// The section of the settings with the [`KnownRow`]s.
+const ROW_SECTION: &str = "archived_rows";
+const ROWS_PER_SETTING: usize = 256;
+/// The local record that marks the archive as converted.
+const CONVERTED_KEY: &str = "local/archive-converted";
 const TABLE_NAMES: [&str; 4] = ["transfers", "transfer_rows", "transfer_parts", "typed_payments"];
 
 /// The tables of format 2. Format 1 has only the first two.
@@ -35,6 +44,9 @@ pub enum TransferStoreError {
     /// A record cannot be decoded.
     #[error("{TRANSFERS_FILE_NAME}: {0}")]
     Record(#[from] serde_json::Error),
+    /// The ledger cannot be read or written.
+    #[error(transparent)]
+    Store(#[from] StoreError),
     /// The file cannot be created.
     #[error(transparent)]
     File(#[from] FileError),
@@ -80,25 +92,52 @@ fn read_transfers(data_directory: &Path, condition: &str) -> Result<Vec<Archived
     statement.query_and_then([], |row| Ok(serde_json::from_str(&row.get::<_, String>(0)?)?))?.collect()
 }
 
+/// The key of a row that concerned a trustline, that trustline, and the value date and the booking day of its transfer.
+type KnownRow = (Option<String>, TrustlineId, String, String);
+
+fn query_known_rows(data_directory: &Path, first_date: &str) -> Result<Vec<KnownRow>> {
+    let Some(connection) = open_archive(data_directory)? else { return Ok(Vec::new()) };
+    let sql = "SELECT key, trustline, value_date, ifnull(record ->> '$.rows[0].transaction.booking_date', value_date)
+               FROM transfers LEFT JOIN transfer_rows USING (id) WHERE state < 4 AND value_date >= ? ORDER BY 3, 1";
+    let read_row = |row: &Row<'_>| Ok((row.get(0)?, TrustlineId(row.get(1)?), row.get(2)?, row.get(3)?));
+    Ok(query_rows(&connection, sql, [first_date], read_row)?)
+}
+
+/// Copies what later imports need of the archive into the settings of `store`, once, so that the recovery record has it.
+pub fn convert_archive(store: &mut Store, data_directory: &Path) -> Result<()> {
+    if !has_file(data_directory) || !store.open_reader()?.read_prefix(CONVERTED_KEY)?.is_empty() {
+        return Ok(());
+    }
+    let mut values = vec![(CONVERTED_KEY.into(), Vec::new())];
+    for rows in query_known_rows(data_directory, "")?.chunks(ROWS_PER_SETTING) {
+        let bytes = serde_json::to_vec(rows)?;
+        values.push((format_setting_key(ROW_SECTION, &hex::encode(&Digest::compute(&[&bytes]).0[..8])), bytes));
+    }
+    let transfers = read_unassigned_transfers(data_directory)?;
+    let unassigned_credits = transfers.iter().filter_map(ArchivedTransfer::to_unassigned_credit).collect();
+    let credits = LocalSettings { unassigned_credits, ..Default::default() }.list_changes(&LocalSettings::default());
+    let values = values.into_iter().map(|(key, value)| (key, Some(value))).chain(credits);
+    // With this stamp, each later change of a credit prevails.
+    let writes = values.map(|(key, value)| Write::MergeRecord(Record { key, stamp: Time::default(), value }.into()));
+    Ok(store.commit(WriteBatch { writes: writes.collect() })?)
+}
+
 /// Returns the keys of the rows that concerned a trustline, from about `first_date` on, and the last booking day of such
-/// a row on each trustline.
+/// a row on each trustline. A recovered directory has them only in its settings.
 pub fn read_known_rows(
     data_directory: &Path,
     first_date: Option<Date>,
 ) -> Result<(BTreeSet<String>, BTreeMap<TrustlineId, Date>)> {
-    let (Some(connection), Some(first_date)) = (open_archive(data_directory)?, first_date) else {
+    // A transfer has the value date of its first row, and an earlier release has merged rows of other dates into it.
+    let Some(first_date) = first_date.map(|date| date.saturating_sub(60.days()).to_string()) else {
         return Ok(Default::default());
     };
-    // A transfer has the value date of its first row, and an earlier release has merged rows of other dates into it.
-    let first_date = [first_date.saturating_sub(60.days()).to_string()];
-    let sql = "SELECT key FROM transfers JOIN transfer_rows USING (id) WHERE state < 4 AND value_date >= ?";
-    let keys = query_rows(&connection, sql, first_date.clone(), |row| row.get(0))?;
-    let sql = "SELECT trustline, max(ifnull(record ->> '$.rows[0].transaction.booking_date', value_date))
-               FROM transfers WHERE state < 4 AND value_date >= ? GROUP BY trustline";
-    let days =
-        query_rows(&connection, sql, first_date, |row| Ok((TrustlineId(row.get(0)?), row.get::<_, String>(1)?)))?;
-    let days = days.into_iter().filter_map(|(trustline, day)| Some((trustline, day.parse().ok()?)));
-    Ok((keys.into_iter().collect(), days.collect()))
+    let mut rows = query_known_rows(data_directory, &first_date)?;
+    for (_, bytes) in Reader::open(data_directory)?.read_settings(ROW_SECTION)? {
+        rows.extend(serde_json::from_slice::<Vec<KnownRow>>(&bytes)?.into_iter().filter(|row| row.2 >= first_date));
+    }
+    let days = BTreeSet::from_iter(rows.iter().filter_map(|row| Some((row.1, row.3.parse::<Date>().ok()?))));
+    Ok((rows.into_iter().filter_map(|row| row.0).collect(), days.into_iter().collect()))
 }
 
 /// Returns why each of the transfers `ids` was open, if the archive has it.

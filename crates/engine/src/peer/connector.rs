@@ -64,9 +64,15 @@ impl Endpoint {
             return connect_host(address, |error| error.into(), &|ip_address| connect(ip_address).boxed()).await;
         };
         let request_session = |ip_address| self.request_session(ip_address, key).boxed();
-        let (socket, is_hosted) = match self.host_connector.get().filter(|host| host.address == relay_address) {
-            Some(host) => ((host.connect_firm)(key).await.ok_or(DisconnectionCause::PeerOffline)?, true),
-            None => connect_host(relay_address, convert_relay_error, &request_session).await?,
+        let host = self.host_connector.get();
+        let result = match host.filter(|host| host.address == relay_address) {
+            Some(_) => Err(DisconnectionCause::PeerOffline.into()),
+            None => connect_host(relay_address, convert_relay_error, &request_session).await,
+        };
+        let (socket, is_hosted) = match (result, host) {
+            // The host finds its firms by their keys, so they also reach each other after its address has changed.
+            (Err(error), Some(host)) => ((host.connect_firm)(key).await.ok_or(error)?, true),
+            (result, _) => result?,
         };
         let (stream, peer) = self.authenticate_peer(socket, expected_key.or(Some(key))).await?;
         Ok((stream, Peer { is_hosted, ..peer }))

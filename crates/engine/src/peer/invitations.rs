@@ -115,6 +115,7 @@ impl Endpoint {
     async fn attempt_acceptance(&self, record: InvitationRecord) -> bool {
         let has_ended = record.state != InvitationState::Waiting;
         if self.find_waiting_acceptance(record.invitation.inviter_key).as_ref() == Some(&record)
+            && !self.may_have_ended(&record).await
             && let Ok((result, peer, address)) = self.send_acceptance(&record.invitation).await
             && let Err(error) = self.take_result(record, peer, Some(address), result).await
         {
@@ -253,10 +254,21 @@ impl Endpoint {
     /// invitation than the offered one, which has replaced it.
     pub(super) async fn answer_offer(&self, stream: &mut Stream, inviter: Peer) -> io::Result<()> {
         let record = self.find_waiting_acceptance(inviter.first_key).filter(|_| inviter.status == KeyStatus::Accepted);
+        if let Some(record) = &record
+            && self.may_have_ended(record).await
+        {
+            return Err(io::Error::other("this node has yet to hear the holders of its recovery record"));
+        }
         write_message(stream, &record.as_ref().map(|record| record.invitation.get_proof())).await?;
         let Some(record) = record else { return Ok(()) };
         let result = read_message(stream).await?;
         self.take_result(record, inviter, None, result).await.map_err(io::Error::other)
+    }
+
+    /// Returns whether the node is restored, and a lost run may have cancelled the acceptance of `record`.
+    async fn may_have_ended(&self, record: &InvitationRecord) -> bool {
+        let created_at = Some(record.created_at);
+        self.engine.read_uncommitted(move |node| node.is_restored() && created_at < node.get_restored_at()).await
     }
 
     fn get_stored_record(&self, invitation: &Invitation) -> Option<InvitationRecord> {

@@ -8,7 +8,7 @@ use std::io;
 use sinbrook_protocol::node::KeyStatus;
 use sinbrook_protocol::{PublicKey, TrustlineId};
 use sinbrook_store::config::ConfigError;
-use sinbrook_store::local_settings::{LocalSettings, PeerKeys};
+use sinbrook_store::local_settings::LocalSettings;
 
 use super::endpoint::Endpoint;
 use super::messages::{Peer, Stream};
@@ -21,9 +21,9 @@ impl Endpoint {
     pub async fn change_peer_keys<T: Send + 'static>(
         &self,
         id: TrustlineId,
-        change: impl FnOnce(&mut PeerKeys) -> T + Send + 'static,
+        change: impl FnOnce(&mut LocalSettings) -> T + Send + 'static,
     ) -> Result<T, ConfigError> {
-        let change_settings = move |settings: &mut LocalSettings| Ok(change(settings.peer_keys.entry(id).or_default()));
+        let change_settings = move |settings: &mut LocalSettings| Ok(change(settings));
         self.write_peer_keys(id, move |writer| writer.apply_change(change_settings)).await
     }
 
@@ -37,11 +37,7 @@ impl Endpoint {
         // In a task, so that a cancelled caller cannot leave the engine and the ledger different.
         let task = tokio::spawn(async move {
             let result = local_settings.run_exclusively(write).await;
-            engine
-                .set_key_policy(id, move || {
-                    local_settings.get().peer_keys.get(&id).map(PeerKeys::get_policy).unwrap_or_default()
-                })
-                .await;
+            engine.set_key_policy(id, move || local_settings.get().get_key_policy(id)).await;
             engine.store_decisions().await;
             result
         });
@@ -77,7 +73,10 @@ impl Endpoint {
             return Ok(());
         }
         let id = TrustlineId::from_keys(self.invitations.own_key, peer.first_key);
-        self.change_peer_keys(id, move |keys| _ = keys.approved_key.get_or_insert(peer.signing_key)).await
+        self.change_peer_keys(id, move |settings| {
+            _ = settings.peer_keys.entry(id).or_default().approved_key.get_or_insert(peer.signing_key)
+        })
+        .await
     }
 
     async fn block_revoked_key(&self, first_key: PublicKey, revoked_key: PublicKey) -> Result<(), ConfigError> {

@@ -21,6 +21,14 @@ pub struct KeyPolicy {
 }
 
 impl KeyPolicy {
+    /// As `blocked_key`, it stands for every key.
+    pub const ANY_KEY: PublicKey = PublicKey([0; 32]);
+
+    /// Returns whether `signing_key` may add no entry.
+    pub fn is_key_blocked(&self, signing_key: PublicKey) -> bool {
+        self.blocked_key.is_some_and(|key| key == signing_key || key == Self::ANY_KEY)
+    }
+
     /// Returns the only key with which the peer on `side` of `state` may connect. An approval does not undo a later one in the log.
     pub fn get_signing_key(&self, state: &TrustlineState, side: Side, first_key: PublicKey) -> PublicKey {
         (self.approved_key.filter(|&key| !state.has_replacement_key(key)))
@@ -63,7 +71,7 @@ impl Replica {
 
     /// Returns whether that key is blocked.
     pub fn is_blocked(&self) -> bool {
-        self.key_policy.as_ref().is_some_and(|policy| policy.blocked_key == Some(self.get_peer_signing_key()))
+        self.key_policy.as_ref().is_some_and(|policy| policy.is_key_blocked(self.get_peer_signing_key()))
     }
 
     /// Removes an upstream tag that was masked under an earlier key of this node.

@@ -23,7 +23,13 @@ pub enum KeyStatus {
 impl Node {
     /// Sets the owner's decision about the peer of trustline `id` for this run. The node need not know it yet.
     pub fn set_key_policy(&mut self, now: Time, id: TrustlineId, policy: KeyPolicy) {
-        self.key_policies.insert(id, policy);
+        let previous_policy = match policy == KeyPolicy::default() {
+            true => self.key_policies.remove(&id),
+            false => self.key_policies.insert(id, policy),
+        };
+        if previous_policy.is_none() && policy == KeyPolicy::default() {
+            return;
+        }
         let Some(link) = self.find_link(id) else { return };
         let state = &mut self.links[link.get_index()];
         let (previous_key, was_blocked) = (state.replica.get_peer_signing_key(), state.replica.is_blocked());
@@ -56,7 +62,7 @@ impl Node {
         };
         match replica {
             _ if signing_key != expected_key => KeyStatus::Unapproved(expected_key),
-            _ if policy.blocked_key != Some(signing_key) => KeyStatus::Accepted,
+            _ if !policy.is_key_blocked(signing_key) => KeyStatus::Accepted,
             Some(replica) if replica.has_open_lift() => KeyStatus::Settling,
             _ => KeyStatus::Blocked,
         }

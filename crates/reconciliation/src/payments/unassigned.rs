@@ -38,7 +38,7 @@ pub struct UnassignedCredit {
     /// The keys of the numbers in its text.
     number_keys: BTreeSet<String>,
     /// The trustline on which a release up to 0.4.0 has booked it.
-    #[serde(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) payer_trustline_id: Option<TrustlineId>,
 }
 

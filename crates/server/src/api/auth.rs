@@ -65,6 +65,7 @@ pub(super) async fn check_access(
     for (name, _) in parameters.iter().filter(|(name, value)| OWNER_PARAMETERS.contains(&&**name) && value != "false") {
         caller.require_role(Role::Owner, name)?;
     }
+    super::gate::check_route(&state.service, &caller, &method, path).await?;
     let access = Access { caller, token, service: state.service };
     request.extensions_mut().insert(access.clone());
     let response = next.run(request).await;

@@ -10,6 +10,7 @@ mod documents;
 mod downloads;
 mod error;
 mod extract;
+mod gate;
 mod imports;
 mod invitations;
 mod limits;

@@ -10,6 +10,7 @@ use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::auth::Access;
 use super::downloads::send_file;
 use super::{ApiError, AppState, Json, JsonResult, ServiceState};
 
@@ -24,6 +25,8 @@ struct Health {
 struct ReplaceKeyRequest {
     /// The current `signing_key`, so that a repeated request replaces no further key.
     replaced_key: PublicKey,
+    /// A new password for the signed-in owner, whose login then needs no reset. It also sets `needs_phrase`.
+    password: Option<String>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -85,8 +88,12 @@ async fn get_own_keys(State(service): ServiceState) -> Json<OwnKeys> {
 #[utoipa::path(post, path = "/v1/key/replace", tag = "node", request_body = ReplaceKeyRequest, responses(
     (status = 200, body = NewKey),
     (status = 409, description = "`conflict`: `replaced_key` is not the current key", body = ErrorBody)))]
-async fn replace_own_key(State(service): ServiceState, Json(request): Json<ReplaceKeyRequest>) -> JsonResult<NewKey> {
-    Ok(Json(service.replace_own_key(request.replaced_key).await?))
+async fn replace_own_key(
+    State(service): ServiceState,
+    access: Access,
+    Json(request): Json<ReplaceKeyRequest>,
+) -> JsonResult<NewKey> {
+    Ok(Json(service.replace_own_key(request.replaced_key, access.caller, request.password).await?))
 }
 
 /// Confirm today's date on the trustlines that have a future one

@@ -44,7 +44,7 @@ async fn create_firm(
     Json(FirmRequest { invitation, name }): Json<FirmRequest>,
 ) -> JsonResult<NewFirm> {
     let host = state.host.ok_or_else(|| ApiError::not_found("this node has no host that could create a firm"))?;
-    let invitation_id = state.service.find_open_invitation(&invitation)?;
+    let invitation_id = state.service.find_open_invitation(&invitation).await?;
     Ok(Json(NewFirm { setup_link: host.create_firm(invitation_id, name).await.map_err(ApiError::invalid)? }))
 }
 

@@ -132,6 +132,7 @@ pub fn create_owner_link(data_directory: &Path) -> Result<IssuedLogin, ServiceEr
     }
     let login = Login { name: FIRST_OWNER_NAME.into(), role: Role::Owner, kind: LoginKind::Person };
     settings.logins.insert(FIRST_OWNER_NAME.into(), login);
+    settings.needs_phrase = true;
     let issued = issue_secret(&mut settings, FIRST_OWNER_NAME.into(), signing_key);
     if store.open_reader()?.is_restored()? {
         settings
@@ -183,6 +184,6 @@ fn issue_secret(settings: &mut LocalSettings, key: String, signing_key: PublicKe
             (Verifier::SetupToken(hash_token(&secret)), Some(format!("#{pairs}")))
         }
     };
-    settings.credentials.insert(key, Credential { verifier, issued_at: read_wall_clock(), signing_key });
+    settings.credentials.insert(key, Credential { verifier, issued_at: settings.read_issue_time(), signing_key });
     IssuedLogin { name, secret, link_fragment }
 }

@@ -6,8 +6,7 @@ mod passwords;
 mod sessions;
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 
 pub use management::{IssuedLogin, LoginItem, LoginRequest, LoginState, create_owner_link};
 pub use passwords::{HashLimiter, PasswordChange, Session, SetupRequest, SignInRequest};
@@ -21,24 +20,18 @@ use crate::{ErrorCode, Service, ServiceError};
 
 /// The author names of the tokens in `config.toml`.
 const CONFIG_TOKEN_NAMES: [&str; 2] = ["api_token", "read_only_api_token"];
-/// How long after the start a named login waits for the holders, which may know of its revocation.
-const HOLDER_TIMEOUT: Duration = Duration::from_secs(5);
-const HOLDER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// It is static, so that sessions outlast the restart within one process that follows a change of `config.toml`.
 static SESSIONS: Mutex<Sessions> = Mutex::new(Sessions::new());
 
+/// The wall clock at the first start of the service in this process.
+pub(crate) static PROCESS_STARTED_AT: LazyLock<Time> = LazyLock::new(read_wall_clock);
+
 /// The state of one run.
+#[derive(Default)]
 pub(crate) struct Authenticator {
-    started_at: Instant,
     is_revoked: AtomicBool,
     passwords: passwords::PasswordChecker,
-}
-
-impl Default for Authenticator {
-    fn default() -> Self {
-        Self { started_at: Instant::now(), is_revoked: AtomicBool::new(false), passwords: Default::default() }
-    }
 }
 
 impl Authenticator {
@@ -62,6 +55,11 @@ pub struct Caller {
 }
 
 impl Caller {
+    /// Returns whether its credential precedes this process, so that an old copy of the directory may lack its revocation.
+    pub fn may_be_revoked(&self) -> bool {
+        self.credential.as_ref().is_some_and(|credential| credential.issued_at < *PROCESS_STARTED_AT)
+    }
+
     /// Fails unless the caller has `role`, which `action` needs.
     pub fn require_role(&self, role: Role, action: impl std::fmt::Display) -> Result<(), ServiceError> {
         match self.role {
@@ -109,22 +107,15 @@ impl Service {
 
     /// Fails if the node has lost data since `issued_at`, and no holder has returned it yet. The settings may change
     /// while it waits.
-    async fn check_restore(&self, issued_at: Time) -> Result<(), ServiceError> {
-        loop {
-            let read_state = |node: &Node| {
-                (node.get_recovery_status().is_waiting, node.get_restored_at().filter(|_| node.is_restored()))
-            };
-            let (is_waiting, restored_at) = self.engine.read_uncommitted(read_state).await;
-            if is_waiting && self.authenticator.started_at.elapsed() < HOLDER_TIMEOUT {
-                tokio::time::sleep(HOLDER_POLL_INTERVAL).await;
-            } else if restored_at >= Some(issued_at) {
-                let message = "the node has lost data, and accepts earlier logins once a partner has returned its \
-                               record; until then an owner can set a password with the recovery phrase";
-                return Err(ServiceError::new(ErrorCode::CatchingUp, message));
-            } else {
-                return Ok(());
-            }
+    pub(crate) async fn check_restore(&self, issued_at: Time) -> Result<(), ServiceError> {
+        self.wait_for_holders().await;
+        let find_restore = |node: &Node| node.get_restored_at().filter(|_| node.is_restored());
+        if self.engine.read_uncommitted(find_restore).await >= Some(issued_at) {
+            let message = "the node has lost data, and accepts earlier logins and invitations once a partner has \
+                           returned its record; until then an owner can set a password with the recovery phrase";
+            return Err(ServiceError::new(ErrorCode::CatchingUp, message));
         }
+        Ok(())
     }
 
     /// Applies `change` for `caller`, unless that has lost its credential or role meanwhile. It returns once the

@@ -227,6 +227,16 @@ impl Service {
         self.run_audited(record, update, Result::is_err).await
     }
 
+    /// Returns the key of the login of `caller`, and the hash of the `password` that it gets with the firm's next key.
+    pub(crate) async fn hash_next_password(
+        &self,
+        caller: &Caller,
+        password: &str,
+    ) -> Result<(String, Verifier), ServiceError> {
+        caller.session_id.ok_or_else(|| ServiceError::invalid("a token has no password"))?;
+        Ok((get_login_key(&caller.name), self.authenticator.passwords.hash_password(password).await?))
+    }
+
     /// Replaces the password of `caller`, and all of its sessions by a new one.
     pub async fn change_password(&self, caller: Caller, change: PasswordChange) -> Result<Session, ServiceError> {
         let hash = caller.credential.as_ref().and_then(get_password_hash);
@@ -264,7 +274,7 @@ fn find_link<'a>(
 
 /// Gives the password hash `verifier` to the login with `key`, and starts a session.
 fn replace_password(settings: &mut LocalSettings, key: String, verifier: Verifier, signing_key: PublicKey) -> Session {
-    let credential = Credential { verifier, issued_at: read_wall_clock(), signing_key };
+    let credential = Credential { verifier, issued_at: settings.read_issue_time(), signing_key };
     let session = start_session(settings.logins[&key].name.clone(), credential.clone());
     settings.credentials.insert(key, credential);
     session

@@ -128,6 +128,7 @@ impl Service {
 
     /// Makes the provisional amounts on the due bills final, announces the rest, and stores the file.
     pub async fn create_payment_run(self: &Arc<Self>, request: RunRequest) -> Result<RunResult, ServiceError> {
+        self.wait_for_holders().await;
         let _guard = self.start_plan().await;
         self.finish_interrupted_runs().await?;
         let runs = self.read_runs().await?;
@@ -178,10 +179,7 @@ impl Service {
             let message = format!("execution_date {execution_date} is not in the next {MAX_EXECUTION_DAYS} days");
             return Err(ServiceError::invalid(message));
         }
-        if self.engine.read_uncommitted(Node::is_restored).await {
-            let message = "this node was restored, and may lack earlier runs and approvals until that is confirmed";
-            return Err(ServiceError::new(ErrorCode::CatchingUp, message));
-        }
+        self.require_freshness(crate::Freshness::Confirmed, "a payment run").await?;
         let payer = self.get_bank_details().bank_details.ok_or_else(|| {
             ServiceError::invalid("this firm has no bank details yet; an owner must enter the account that pays")
         })?;

@@ -15,6 +15,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use serde_json::{Value, json};
 use sinbrook_protocol::TrustlineId;
+use sinbrook_store::local_settings::LocalSettings;
 use tempfile::TempDir;
 
 use crate::notifications::start_server;
@@ -354,6 +355,93 @@ fn quota_bounds_the_sum_of_the_files_of_a_firm() {
     assert!(host.run_failing(&["start", "mill"]).contains("max_disk_mb of 20"));
     fs::remove_file(&paths[0]).unwrap();
     wait_until("the mill runs", || host.get_firm("mill")["state"] == "running");
+}
+
+#[test]
+fn copies_of_a_backup_neither_count_against_the_quota_nor_outlast_a_start() {
+    let mut host = TestHost::launch();
+    let mill = host.add_firm("Mill");
+    host.edit_setting("firms/mill/hosting.toml", "max_disk_mb", json!(20));
+    let paths = [".tmpAbC123", ".tmpAbC123-journal", ".tmpDeF456"].map(|name| mill.data_directory.join(name));
+    paths.iter().for_each(|path| File::create(path).unwrap().set_len(12 << 20).unwrap());
+    assert!(host.get_firm("mill")["disk_mb"].as_u64() < Some(20));
+    host.start();
+    assert_eq!(host.get_firm("mill")["state"], "running");
+    assert!(!paths.iter().any(|path| path.exists()));
+}
+
+#[test]
+fn export_keeps_the_firm_until_its_operator_deletes_it() {
+    let mut host = TestHost::launch();
+    let (mill, path) = (host.add_firm("Mill"), host.root.path().join("mill.export"));
+    let closed_pipe = std::io::pipe().unwrap().1;
+    assert_eq!(host.build_command(&["export", "mill"]).stdout(closed_pipe).output().unwrap().status.code(), Some(1));
+    assert!(!path.exists() && host.get_firm("mill")["state"] == "running");
+
+    // The file and the phrase are lost after a success.
+    assert!(host.build_command(&["export", "mill"]).stdout(Stdio::null()).status().unwrap().success());
+    fs::remove_file(&path).unwrap();
+    assert_eq!(host.run_json(&["export", "mill"])["recovery_phrase"], mill.phrase);
+
+    // Another firm with that id replaces neither.
+    host.add_firm("Mill");
+    host.run_json(&["export", "mill", "other.export"]);
+    assert_eq!(fs::read_dir(host.directory.join("exported")).unwrap().count(), 2);
+    host.phrase = mill.phrase.clone();
+    host.run_json(&["import", "mill.export"]);
+    assert_eq!(host.open_firm("mill").public_key, mill.public_key);
+}
+
+#[test]
+fn firm_needs_its_phrase_after_its_creation_and_after_each_move() {
+    let mut host = TestHost::launch();
+    let needs_phrase = |firm: &TestNode| firm.run_json(&["recovery"])["needs_phrase"] == true;
+    let mill = host.add_firm("Mill");
+    assert!(needs_phrase(&mill));
+    mill.run_json(&["recovery-phrase"]);
+    assert!(!needs_phrase(&mill));
+    host.phrase = host.run_json(&["export", "mill"])["recovery_phrase"].as_str().unwrap().into();
+    host.run_json(&["import", "mill.export"]);
+    assert!(needs_phrase(&host.open_firm("mill")));
+
+    let path = host.root.path().join("mill.export");
+    for is_output_closed in [true, false] {
+        let mut node = TestNode::create("Mill");
+        fs::remove_dir_all(&node.data_directory).unwrap();
+        node.phrase = host.phrase.clone();
+        let mut command = node.build_command(&["restore", path.to_str().unwrap(), "--json"]);
+        is_output_closed.then(|| command.stdout(std::io::pipe().unwrap().1));
+        let output = command.output().unwrap();
+        node.reload_files();
+        assert_eq!(String::from_utf8(output.stdout).unwrap().contains(&node.phrase), !is_output_closed);
+        assert_eq!(output.status.success(), !is_output_closed);
+        assert_eq!(LocalSettings::load(&node.data_directory).unwrap().needs_phrase, is_output_closed);
+    }
+}
+
+#[test]
+fn backup_of_a_host_returns_its_settings_for_each_firm() {
+    let (host, mut new_host) = (TestHost::launch(), TestHost::launch());
+    host.add_firm("Mill");
+    host.edit_setting("firms/mill/hosting.toml", "max_disk_mb", json!(9000));
+    host.run_json(&["stop", "mill"]);
+    host.run_json(&["backup", "--output-directory", new_host.root.path().to_str().unwrap()]);
+    new_host.phrase = host.phrase.clone();
+    assert_eq!(new_host.run_json(&["import", "mill.backup"])["state"], "stopped");
+    let read_settings = |host: &TestHost| fs::read_to_string(host.directory.join("firms/mill/hosting.toml")).unwrap();
+    assert_eq!(read_settings(&new_host), read_settings(&host));
+}
+
+#[test]
+fn firms_of_a_host_reach_each_other_after_its_address_changes() {
+    let mut host = TestHost::launch();
+    let (mill, bakery) = (host.add_firm("Mill"), host.add_firm("Bakery"));
+    let trustline = connect_firms(&mill, &bakery);
+    for key in ["advertised_address", "listen_address"] {
+        host.edit_setting("host.toml", key, json!(format!("{}:21420", host.ip_address)));
+    }
+    host.start();
+    wait_for_agreement(&mill, &bakery, trustline);
 }
 
 #[test]

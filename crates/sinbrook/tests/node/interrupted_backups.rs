@@ -98,3 +98,17 @@ fn killed_backup_leaves_no_temporary_file() {
     assert_eq!(faults.inject_fault("kill", 3, "/output/", backup), (false, true));
     wait_until("the temporary directory is deleted", || list_siblings(&path).is_empty());
 }
+
+#[test]
+fn backup_deletes_the_copy_that_a_power_loss_has_left_but_not_that_of_a_running_one() {
+    let (node, faults, path) = launch_with_output_path();
+    let (abandoned_directory, other_path) = (path.with_file_name(".partial-AbC123"), path.with_file_name("other"));
+    fs::create_dir(&abandoned_directory).unwrap();
+    fs::write(abandoned_directory.join(".tmpDeF456"), "the key").unwrap();
+    let write_other_backup = |_| {
+        let mut command = node.build_command(&["backup", other_path.to_str().unwrap()]);
+        assert!(command.env_remove("LD_PRELOAD").output().unwrap().status.success());
+    };
+    assert!(run_interrupted(&faults, build_backup_command(&node, &["env"], &path), "/output/", write_other_backup));
+    assert_eq!(list_siblings(&path), [other_path]);
+}

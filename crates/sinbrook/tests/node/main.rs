@@ -40,6 +40,7 @@ mod restated_terms;
 mod restore_merges;
 mod restores;
 mod rollbacks;
+mod stale_state;
 mod statements;
 mod suite;
 mod support;

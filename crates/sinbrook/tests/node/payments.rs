@@ -67,6 +67,8 @@ fn books_whole_days_once_across_a_kill_and_a_restore() {
     stop_peer(mill, bakery);
     restore_backup(mill, &backup);
     mill.start();
+    assert!(mill.run_failing(&["bank-statement", &path]).contains("was restored"));
+    mill.run_json(&["clearing", "on"]);
     import_statement(mill, &[&path, "--posted-through", &format_day(0)]);
     bakery.start();
     assert_eq!(firms.get_debt_and_hold()[0], "115.00");

@@ -54,12 +54,14 @@ fn unchanged_accounts_file_changes_no_offline_customer_after_a_restart() {
 }
 
 #[test]
-fn restore_ends_a_waiting_acceptance() {
+fn confirmed_restore_ends_a_waiting_acceptance() {
     let ([mut node, _inviter], _) = prepare_waiting_acceptance();
     let backup = write_backup(&node, "backup");
     node.stop(Signal::TERM);
     crate::recovery::take_ledger(&node);
     node.run_json(&["restore", &backup]);
+    node.start();
+    node.run_json(&["clearing", "on"]);
     assert!(LocalSettings::load(&node.data_directory).unwrap().invitations.is_empty());
 }
 

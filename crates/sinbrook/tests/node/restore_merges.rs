@@ -146,9 +146,9 @@ fn restore_refuses_invalid_settings_before_its_first_write() {
 }
 
 #[test]
-fn restored_node_announces_the_profile_of_its_settings() {
+fn restored_node_announces_the_latest_profile() {
     let ([mut node, peer], trustline) = launch_pair();
-    let (backup, name) = (write_backup(&node, "backup"), node.config.name.clone());
+    let backup = write_backup(&node, "backup");
     let wait_for_name = |name: &str| {
         wait_until("the peer has the name", || peer.get_trustline(trustline).unwrap().peer_name == name);
     };
@@ -156,11 +156,20 @@ fn restored_node_announces_the_profile_of_its_settings() {
     Config { name: "Other".into(), ..node.config.clone() }.save(&node.data_directory).unwrap();
     node.start();
     wait_for_name("Other");
-    node.stop(Signal::TERM);
-    reset_directory(&node, &[]);
-    node.run_json(&["restore", &backup]);
-    node.start();
-    wait_for_name(&name);
+    crate::recovery::store_record(&node);
+    for (edited_name, expected_name) in [(None, "Other"), (Some("Edited"), "Edited")] {
+        node.stop(Signal::TERM);
+        reset_directory(&node, &[]);
+        node.run_json(&["restore", &backup]);
+        let config = Config::load(&node.data_directory).unwrap();
+        edited_name.inspect(|&name| Config { name: name.into(), ..config }.save(&node.data_directory).unwrap());
+        node.start();
+        wait_until("the node runs with that name", || {
+            let status = node.client.get::<serde_json::Value>("/v1/status", &[]);
+            status.is_ok_and(|status| status["name"] == expected_name && status["synced_count"] == 1)
+        });
+        wait_for_name(expected_name);
+    }
 }
 
 #[test]
@@ -238,4 +247,48 @@ fn restore_ends_the_tokens_of_settings_that_are_two_keys_old() {
     first_config.save(&node.data_directory).unwrap();
     replace_ledger(&node, &backup);
     assert_ne!(Config::load(&node.data_directory).unwrap().api_token, first_config.api_token);
+}
+
+#[test]
+fn killed_recover_can_be_repeated_after_any_write() {
+    let ([mut node, peer], _) = launch_pair();
+    crate::recovery::store_record(&node);
+    node.stop(Signal::KILL);
+    let (faults, address) = (DiskFaults::install(&mut node), peer.config.advertised_address.as_deref().unwrap());
+    let recover = || is_successful(&node, &["recover", "--partner", address]);
+    // The switch to WAL mode is among the first writes.
+    for index in 0..20 {
+        reset_directory(&node, &[]);
+        assert_eq!(faults.inject_fault("kill", index, "/node", recover), (false, true));
+        assert!(recover(), "kill at write {index}");
+    }
+}
+
+#[test]
+fn failed_write_in_the_conversion_of_a_restored_backup_leaves_it_intact() {
+    let mut node = load_node(&extract_archive(5), "brewery");
+    let (backup, faults) = (write_backup(&node, "backup"), DiskFaults::install(&mut node));
+    reset_directory(&node, &[]);
+    node.run_json(&["restore", &backup]);
+    let files = read_files(&node);
+    // It opens the ledger as a start does.
+    let convert_ledger = || is_successful(&node, &["replace-key", "--yes"]);
+    for index in 0..12 {
+        reset_directory(&node, &files);
+        assert!(faults.inject_fault("fail", index, "/node/ledger.sqlite", convert_ledger).1);
+        assert!(convert_ledger() && convert_ledger(), "failure of write {index}");
+    }
+}
+
+#[test]
+fn daily_backup_restores_without_a_phrase_that_nobody_has_seen() {
+    let (mut node, backup_directory) = (load_node(&extract_archive(5), "brewery"), tempfile::tempdir().unwrap());
+    node.config.backup_directory = Some(backup_directory.path().into());
+    node.save_config_and_start();
+    wait_until("the backup is written", || node.run_json(&["recovery"])["daily_backup"]["written_at"].is_string());
+    node.stop(Signal::KILL);
+    reset_directory(&node, &[]);
+    node.phrase.clear();
+    let path = fs::read_dir(&backup_directory).unwrap().next().unwrap().unwrap().path();
+    node.run_json(&["restore", path.to_str().unwrap()]);
 }

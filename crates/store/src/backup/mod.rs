@@ -24,6 +24,8 @@ pub(crate) use self::encryption::open_backup;
 
 /// The name of an empty file that only an export has.
 pub(crate) const EXPORT_MARKER_NAME: &str = "export";
+/// The name of a host's settings for the firm, which only that host's backups have.
+pub const HOSTING_FILE_NAME: &str = "hosting.toml";
 /// The checksum follows the last page, where SQLite ignores it.
 const CHECKSUM_BYTES: usize = 32;
 const CHECKSUM_BLOCK_BYTES: u64 = 64 << 10;
@@ -40,8 +42,7 @@ static COPY_LOCK: Mutex<()> = Mutex::new(());
 pub enum Encryption {
     /// Always.
     Always,
-    /// Unless the directory comes from a release without that phrase, and nobody has asked for it. Its owner could not
-    /// restore such a backup.
+    /// Unless nobody has seen that phrase yet. Its owner could not restore such a backup.
     OncePhraseIsKnown,
     /// Never.
     Never,
@@ -74,7 +75,7 @@ fn complete_backup(
         // An export claims that its ledger lacks nothing.
         crate::duplicate_marker::check_duplicate_marker(data_directory)?;
     }
-    let own_phrase = write_backup(data_directory, &file, export_lock.is_some())?;
+    let own_phrase = write_backup(data_directory, &file, &encryption)?;
     let phrase = if let Encryption::WithPhrase(phrase) = &encryption { phrase } else { &own_phrase };
     let needs_phrase = || match LocalSettings::load(data_directory) {
         Err(StoreError::OlderFormat(_)) => Ok(true),
@@ -94,7 +95,7 @@ fn complete_backup(
 fn write_backup(
     data_directory: &Path,
     file: &NamedTempFile,
-    is_export: bool,
+    encryption: &Encryption,
 ) -> Result<RecoveryPhrase, DirectoryError> {
     Config::load(data_directory)?;
     let file_id = read_file_id(file.path()).map_err(attach_path(file.path()))?;
@@ -116,9 +117,13 @@ fn write_backup(
     let phrase = RecoveryPhrase::list_phrases(&key_text).into_iter().next();
     add_file(IDENTITY_FILE_NAME, key_text)?;
     add_file(CONFIG_FILE_NAME, read_text_file(&data_directory.join(CONFIG_FILE_NAME))?)?;
-    if is_export {
-        add_file(EXPORT_MARKER_NAME, String::new())?;
-    }
+    match encryption {
+        Encryption::ForMove => add_file(EXPORT_MARKER_NAME, String::new())?,
+        Encryption::WithPhrase(_) => {
+            add_file(HOSTING_FILE_NAME, read_text_file(&data_directory.join(HOSTING_FILE_NAME))?)?
+        }
+        _ => 0,
+    };
     let is_replaced = read_file_id(file.path()).ok() != Some(file_id);
     let append_checksum = |mut file: &File| {
         // SQLite opens the file by its path, and creates an empty database if it has been deleted.
@@ -205,6 +210,7 @@ pub(crate) fn remove_checksum(file: &NamedTempFile) -> Result<bool, DirectoryErr
 /// A backup that gets its name only once it is complete.
 pub struct PendingBackup {
     file: NamedTempFile,
+    _directory_lock: Option<File>,
     directory: TempDir,
     path: PathBuf,
 }
@@ -214,8 +220,9 @@ impl PendingBackup {
     pub fn create(path: &Path) -> Result<Self, FileError> {
         let path = std::path::absolute(path).map_err(attach_path(path))?;
         let output_directory = path.parent().unwrap_or(&path);
-        let directory = create_partial_directory(output_directory)?;
-        Ok(Self { file: NamedTempFile::new_in(&directory).map_err(attach_path(output_directory))?, directory, path })
+        let (directory, _directory_lock) = create_partial_directory(output_directory)?;
+        let file = NamedTempFile::new_in(&directory).map_err(attach_path(output_directory))?;
+        Ok(Self { file, _directory_lock, directory, path })
     }
 
     /// Returns the directory that a process must delete if it exits during [`PendingBackup::finish`]. Without it,

@@ -19,8 +19,10 @@ use super::transaction::apply_writes;
 
 /// Each line is one [`Record`] in JSON.
 const FILE_NAME: &str = "decisions.jsonl";
-const SECTIONS: [&str; 6] = [
+const SECTIONS: [&str; 8] = [
     PEER_KEY_SECTION,
+    "contacts/unkeyed_blocks",
+    "contacts/confirmed_restore",
     "contacts/write_offs",
     "contacts/clearing_switch",
     "contacts/logins",

@@ -9,8 +9,10 @@ use sinbrook_sqlite::checksums::{
 };
 
 use super::StoreError;
-use super::paths::get_wal_path;
-use super::schema::{FORMAT_VERSION, LEDGER_FILE_NAME, PAGE_BYTES, disable_replanning, is_empty, read_format};
+use super::paths::{get_resolved_path, get_wal_path};
+use super::schema::{
+    CHECKSUM_FORMAT, FORMAT_VERSION, LEDGER_FILE_NAME, PAGE_BYTES, disable_replanning, is_empty, read_format,
+};
 
 /// Returns a connection to the ledger in `data_directory`, and its format version.
 pub(super) fn open_read_only(data_directory: &Path) -> Result<(Connection, i32), StoreError> {
@@ -18,7 +20,11 @@ pub(super) fn open_read_only(data_directory: &Path) -> Result<(Connection, i32),
     if !path.exists() {
         return Err(StoreError::Missing(path));
     }
-    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    // A kill during the switch to WAL mode leaves a rollback journal, which only a writer can apply.
+    let flags = match get_resolved_path(data_directory, "-journal").exists() {
+        true => OpenFlags::SQLITE_OPEN_READ_WRITE,
+        false => OpenFlags::SQLITE_OPEN_READ_ONLY,
+    } | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     let connection = open_ledger(data_directory, flags)?;
     connection.execute_batch("PRAGMA cache_size = -128")?;
     disable_replanning(&connection)?;
@@ -56,7 +62,7 @@ pub(super) fn open_database(path: &Path, flags: OpenFlags) -> rusqlite::Result<C
         if format_version == 0 && read_pragma(connection, "page_count")? == 0 {
             request_checksums(connection);
         }
-        Ok(format_version >= i64::from(FORMAT_VERSION) || has_reserved_bytes(connection))
+        Ok(format_version >= i64::from(CHECKSUM_FORMAT) || has_reserved_bytes(connection))
     };
     if let Some(connection) = Some(open_connection(true)?).filter(|checked| has_checksums(checked) == Ok(true)) {
         return Ok(connection);

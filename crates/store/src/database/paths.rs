@@ -12,7 +12,7 @@ const WAL_SUFFIX: &str = "-wal";
 const LOG_SUFFIX: &str = "-log";
 
 /// Returns the path of the file beside the database whose name ends with `suffix`. Like SQLite, it resolves links.
-fn get_resolved_path(data_directory: &Path, suffix: &str) -> PathBuf {
+pub(super) fn get_resolved_path(data_directory: &Path, suffix: &str) -> PathBuf {
     let path = data_directory.join(LEDGER_FILE_NAME);
     let mut path = if path.is_symlink() { fs::canonicalize(&path).unwrap_or(path) } else { path }.into_os_string();
     path.push(suffix);

@@ -18,7 +18,10 @@ use super::StoreError;
 pub const LEDGER_FILE_NAME: &str = "ledger.sqlite";
 
 /// The format that this release writes. It covers the tables, the lift log and the encoding of their records.
-pub const FORMAT_VERSION: i32 = 9;
+pub const FORMAT_VERSION: i32 = 10;
+
+/// The first format with checksums of pages. Format 10 only adds variants and settings, which release 0.5.0 cannot read.
+pub(super) const CHECKSUM_FORMAT: i32 = 9;
 
 /// The first format with the current tables. It lacks only the [checksums of pages](super::page_checksums), and a node
 /// that has no room to add them runs with it.

@@ -8,13 +8,14 @@ use rusqlite::{Connection, OpenFlags};
 use sinbrook_platform::files::create_private_file;
 use sinbrook_protocol::recovery::LOCATOR_KEY;
 use sinbrook_protocol::storage::{StorageReader, StoredState, Write, WriteBatch};
+use sinbrook_sqlite::sql::query_rows;
 use tempfile::NamedTempFile;
 
 use super::crash_recovery::recover_database;
 use super::log::{Log, read_log};
 use super::page_checksums::{open_database, open_ledger, reserve_checksums};
 use super::paths::{check_link, sync_database_directory};
-use super::schema::{self, FORMAT_VERSION, LEDGER_FILE_NAME};
+use super::schema::{self, CHECKSUM_FORMAT, FORMAT_VERSION, LEDGER_FILE_NAME};
 use super::transaction::{apply_writes, run_transaction};
 use super::wal::Wal;
 use super::{Reader, StoreError, decisions, legacy, locator};
@@ -23,7 +24,6 @@ use super::{Reader, StoreError, decisions, legacy, locator};
 /// Without `fullfsync`, a sync on macOS stops at the disk's cache. The automatic checkpoint
 /// only bounds the WAL under very large batches. `journal/storage.md` has the measurements.
 const SETTINGS: &str = "
-    PRAGMA journal_mode = WAL;
     PRAGMA synchronous = NORMAL;
     PRAGMA fullfsync = ON;
     PRAGMA wal_autocheckpoint = 32768;
@@ -80,7 +80,9 @@ impl Store {
         let format_version = schema::read_format(&connection, &path)?;
         let salt = recover_database(&connection, format_version, &read_log(data_directory)?, Some(data_directory))?;
         decisions::compact_copy(&connection, data_directory)?;
-        if format_version < FORMAT_VERSION {
+        if format_version == CHECKSUM_FORMAT {
+            connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
+        } else if format_version < CHECKSUM_FORMAT {
             if let Err(error) = reserve_checksums(connection) {
                 tracing::warn!("the ledger has no page checksums until a start has room for two copies of it: {error}");
             }
@@ -218,6 +220,11 @@ fn open_writer(data_directory: &Path) -> Result<Connection, StoreError> {
         schema::read_format(&connection, &data_directory.join(LEDGER_FILE_NAME))?;
     }
     connection.pragma_update(None, "page_size", schema::PAGE_BYTES)?;
+    // The pragma returns its row before it commits, so only the step after that row reports a failed write.
+    let modes: Vec<String> = query_rows(&connection, "PRAGMA journal_mode = WAL", [], |row| row.get(0))?;
+    if modes != ["wal"] {
+        return Err(std::io::Error::other(format!("the ledger's journal_mode is {modes:?}, and not WAL")).into());
+    }
     connection.execute_batch(SETTINGS)?;
     Ok(connection)
 }

@@ -42,15 +42,31 @@ impl PeerKeys {
 }
 
 impl LocalSettings {
+    /// Returns all decisions about the peer of trustline `id` in the form that the protocol core takes.
+    pub fn get_key_policy(&self, id: TrustlineId) -> KeyPolicy {
+        let policy = self.peer_keys.get(&id).map(PeerKeys::get_policy).unwrap_or_default();
+        let blocked_key = self.unkeyed_blocks.get(&id).map(|_| KeyPolicy::ANY_KEY).or(policy.blocked_key);
+        KeyPolicy { blocked_key, ..policy }
+    }
+
     /// Returns whether the firm with `own_key` has blocked `signing_key`, or has approved another key in its place.
     pub fn is_key_refused(&self, own_key: PublicKey, signing_key: PublicKey) -> bool {
         let as_first_key = self.peer_keys.get(&TrustlineId::from_keys(own_key, signing_key));
         as_first_key.is_some_and(|keys| keys.approved_key.is_some_and(|key| key != signing_key))
             || self.peer_keys.values().any(|keys| keys.get_policy().blocked_key == Some(signing_key))
+            || self.unkeyed_blocks.iter().any(|(&id, block)| {
+                block.signing_key == signing_key || self.get_key_policy(id).approved_key == Some(signing_key)
+            })
     }
 
     /// Returns the block that is in effect on `trustline`.
     pub fn find_block(&self, trustline: &TrustlineView<'_>) -> Option<&Block> {
-        self.peer_keys.get(&trustline.id)?.block.as_ref().filter(|_| trustline.is_blocked)
+        self.find_key_block(trustline.id, trustline.peer_signing_key)
+    }
+
+    /// Returns the block that covers `signing_key` on trustline `id`.
+    pub fn find_key_block(&self, id: TrustlineId, signing_key: PublicKey) -> Option<&Block> {
+        let block = self.peer_keys.get(&id).and_then(|keys| keys.block.as_ref());
+        block.filter(|block| block.signing_key == signing_key).or(self.unkeyed_blocks.get(&id))
     }
 }

@@ -79,7 +79,7 @@ pub struct LocalSettings {
     pub clearing_switch: Option<Override<bool>>,
     /// The same for `clearing_hours`.
     pub clearing_hours: Option<Override<Option<ClearingHours>>>,
-    /// The directory comes from a release without a recovery phrase, and its owner has not asked for that since.
+    /// Nobody has seen the recovery phrase of the current key.
     pub needs_phrase: bool,
     /// The trustlines whose peer is gone for good.
     pub write_offs: BTreeMap<TrustlineId, WriteOff>,
@@ -87,6 +87,11 @@ pub struct LocalSettings {
     pub forced_withdrawals: Vec<ForcedWithdrawal>,
     /// The keys of peers that this firm has approved or blocked.
     pub peer_keys: BTreeMap<TrustlineId, PeerKeys>,
+    /// The blocks of a node that may have lacked the peer's latest key. Each covers every key until an approval or an
+    /// unblock. They are settings of their own, so that they replace no decision that a holder has yet to return.
+    pub unkeyed_blocks: BTreeMap<TrustlineId, Block>,
+    /// The start of the latest restore that the owner has confirmed without the holders.
+    pub confirmed_restore: Option<Time>,
     /// The named logins, by their name in lower case.
     pub logins: BTreeMap<String, Login>,
     /// The credential of each, by the same key.
@@ -137,7 +142,26 @@ impl LocalSettings {
         for &id in known_ids.iter().chain(self.write_offs.keys()) {
             node.set_trustline_clearing(now, id, !self.write_offs.contains_key(&id));
         }
-        self.peer_keys.iter().for_each(|(&id, keys)| node.set_key_policy(now, id, keys.get_policy()));
+        for &id in self.peer_keys.keys().chain(self.unkeyed_blocks.keys()).chain(&known_ids) {
+            node.set_key_policy(now, id, self.get_key_policy(id));
+        }
+    }
+
+    /// Removes the credentials, unused invitations and waiting acceptances that precede `confirmed_restore`, because no
+    /// holder has told whether they have ended since. Each read repeats it, so a late holder revives none of them.
+    pub fn remove_access_before_restore(&mut self) {
+        let Some(restored_at) = self.confirmed_restore else { return };
+        self.credentials.retain(|_, credential| credential.issued_at > restored_at);
+        // After a clock that was ahead, a new invitation precedes it too.
+        if restored_at <= read_wall_clock() {
+            let is_unused = |state: &_| matches!(state, InvitationState::Open | InvitationState::Waiting);
+            self.invitations.retain(|_, record| !is_unused(&record.state) || record.created_at > restored_at);
+        }
+    }
+
+    /// Returns the `issued_at` of a new credential, which follows `confirmed_restore` whatever the clock says.
+    pub fn read_issue_time(&self) -> Time {
+        read_wall_clock().max(self.confirmed_restore.unwrap_or_default().shift(1))
     }
 
     /// Removes the invitations that nobody has used, and the acceptances that wait for their inviter.

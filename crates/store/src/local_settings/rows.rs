@@ -78,6 +78,8 @@ impl LocalSettings {
             write_offs,
             forced_withdrawals,
             peer_keys,
+            unkeyed_blocks,
+            confirmed_restore,
             logins,
             credentials,
             needs_phrase
@@ -95,6 +97,8 @@ impl LocalSettings {
                 None => drop(fields.insert(key, value)),
             }
         }
-        serde_json::from_value(Value::Object(fields)).map_err(describe_error)
+        let mut local_settings: Self = serde_json::from_value(Value::Object(fields)).map_err(describe_error)?;
+        local_settings.remove_access_before_restore();
+        Ok(local_settings)
     }
 }
