@@ -1,4 +1,3 @@
-# Expected failure: bug 10530
 """With the source bank, a cheque is in the books before the bank credits it. The owner records the question about it, and the bank row of the same amount
 and invoice is booked again a day later without a question. The control leaves the first question open."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10704
 """A camt.053 page that is not the last one attests no day."""
 
 import driver

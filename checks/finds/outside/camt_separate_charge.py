@@ -1,4 +1,3 @@
-# Expected failure: bug 10715
 """A camt.053 charge that is not included in the amount is not added to the payment."""
 
 import driver

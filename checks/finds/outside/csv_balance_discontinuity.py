@@ -1,4 +1,3 @@
-# Expected failure: bug 10706
 """A bank CSV whose running balance shows a missing row attests no day."""
 
 import driver

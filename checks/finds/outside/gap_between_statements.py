@@ -1,4 +1,3 @@
-# Expected failure: bug 10705
 """Statements with a gap between them attest no day."""
 
 import driver

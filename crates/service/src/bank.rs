@@ -108,6 +108,8 @@ impl Service {
         let links = Vec::from_iter(attestations.iter().map(|(link, _)| *link));
         let results = self.submit_plan(guard, attestations).await?;
         if source == Source::Bank && results.iter().any(Result::is_ok) {
+            let gap_day = reports.first().and_then(|report| report.gap_day);
+            let posted_through = gap_day.map_or(posted_through, |day| day.yesterday().ok());
             let raise_day = move |local_settings: &mut LocalSettings| {
                 local_settings.bank_posted_through = local_settings.bank_posted_through.max(posted_through);
                 Ok::<_, ServiceError>(())

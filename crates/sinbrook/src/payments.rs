@@ -139,7 +139,8 @@ fn import_statements(mut arguments: BankArguments) -> anyhow::Result<()> {
     }
     let reports = post_files(&arguments, is_preview)?;
     arguments.input.print_reports(&reports, &REPORT_COLUMNS)?;
-    find_missing_day(&reports).map_or(Ok(()), |day| bail!("the days from {day} on are not booked"))
+    let gap_day = reports.first().and_then(|report| report["gap_day"].as_str()?.parse().ok());
+    find_missing_day(&reports).or(gap_day).map_or(Ok(()), |day| bail!("the days from {day} on are not booked"))
 }
 
 /// Returns the day whose absence keeps the files of `reports` from being booked.

@@ -105,10 +105,9 @@ impl Account<'_> {
         if last_day.is_some_and(|day| day < first_day) {
             return EnteredCredits::default();
         }
-        let mut credits = self.read_entered_credits(&[DocumentKind::Payment], first_day);
+        let mut credits = self.read_typed_payments(first_day);
         credits.0.retain(|credit| {
-            !credit.is_bank_row
-                && credit.date.is_none_or(|date| Some(date) >= bank_from)
+            credit.date.is_none_or(|date| Some(date) >= bank_from)
                 && last_day.is_none_or(|day| credit.entry_day.is_some_and(|entry_day| entry_day <= day))
         });
         credits
@@ -116,13 +115,29 @@ impl Account<'_> {
 
     /// Returns this firm's documents of `kinds` that were entered from `first_day` on, or are not saved yet.
     pub(super) fn read_entered_credits(&mut self, kinds: &[DocumentKind], first_day: Date) -> EnteredCredits {
+        self.select_entered_credits(kinds, first_day, |_| true)
+    }
+
+    /// Does the same for the payments that record no bank row.
+    pub(super) fn read_typed_payments(&mut self, first_day: Date) -> EnteredCredits {
+        self.select_entered_credits(&[DocumentKind::Payment], first_day, |number| split_number(number).is_none())
+    }
+
+    fn select_entered_credits(
+        &mut self,
+        kinds: &[DocumentKind],
+        first_day: Date,
+        is_selected: fn(&str) -> bool,
+    ) -> EnteredCredits {
         let issuer = self.view.side;
-        let unsaved = self.iter_unsaved().filter(|document| kinds.contains(&document.get_kind()));
+        let unsaved = self
+            .iter_unsaved()
+            .filter(|document| kinds.contains(&document.get_kind()) && is_selected(&document.number));
         let mut credits = Vec::from_iter(unsaved.map(|document| EnteredCredit::new(None, document)));
         for &kind in kinds {
             let mut numbers = self.log.list_numbers(issuer, kind, "", usize::MAX);
             // The log may have a document that the outbox had when the view was read.
-            numbers.retain(|(number, _)| !self.has_unsaved(kind, number));
+            numbers.retain(|(number, _)| is_selected(number) && !self.has_unsaved(kind, number));
             numbers.sort_unstable_by_key(|(_, sequence)| Reverse(*sequence));
             let records = numbers
                 .into_iter()

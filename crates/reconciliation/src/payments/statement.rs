@@ -9,7 +9,7 @@ use jiff::ToSpan;
 use jiff::civil::Date;
 use serde::Serialize;
 use sinbrook_formats::calendar::{to_civil_date, to_protocol_date};
-use sinbrook_formats::import::bank::{BankLayout, BankStatement, BankTransaction};
+use sinbrook_formats::import::bank::{BankLayout, BankStatement, BankTransaction, Gap, find_first_day, list_gaps};
 use sinbrook_formats::import::{ColumnLayout, ImportState, RowOutcome, SkippedItem};
 use sinbrook_formats::table::normalize_keyword;
 use sinbrook_protocol::ledger::{CreditOrigin, Document, DocumentBody, DocumentKind, PendingCredit, Source};
@@ -35,6 +35,9 @@ pub(super) const MAX_TRANSFER_DAYS: i32 = 5;
 const MAX_COMPARED_ROWS: usize = 256;
 const REDATED_CAUSE: &str = "another file has a row of this amount on a nearby day, which may be this one";
 const EARLY_PAYMENT_CAUSE: &str = "a payment that was typed before the source became bank may have this money";
+const RECENT_PAYMENT_CAUSE: &str = "a payment of this amount was entered by hand, and may have this money";
+/// A payment that was entered by hand for an invoice may precede its row by this long, as a cheque does.
+const MAX_DEPOSIT_DAYS: i32 = 20;
 const TYPED_CAUSE: &str = "the source is typed; record it, or dismiss it if a typed payment has it";
 
 /// What the owner states about the files, and what an earlier release knew.
@@ -103,6 +106,8 @@ pub struct BankReport {
     /// The files start after this day, which no import has covered, so `posted_through` books nothing. `from` states that
     /// they cover it.
     pub missing_day: Option<Date>,
+    /// The pages, periods or balances of the files show missing rows, so `posted_through` books only the days before this one.
+    pub gap_day: Option<Date>,
     /// What the owner should know about the whole import.
     pub warnings: Vec<String>,
     /// How the columns of a CSV file are read.
@@ -169,7 +174,8 @@ pub fn plan_statements(
     if posted_through.is_some() && firm.source == Source::Books {
         return Err(PaymentError::Invalid("the source is books, so only a complete export takes a posted day".into()));
     }
-    let first_day = options.first_day.or(statements.iter().filter_map(BankStatement::get_first_day).min());
+    let first_day = options.first_day.or(find_first_day(&statements));
+    let (gaps, mut first_gap) = (list_gaps(&statements), None::<(Date, &Gap)>);
     let last_day = statements.iter().filter_map(BankStatement::get_last_day).max();
     let transactions = statements.iter().flat_map(|statement| statement.items.iter().chain(&statement.cancelled));
     let classifier = Classifier::load(&firm.currency, &views, logs, transactions)?;
@@ -201,19 +207,43 @@ pub fn plan_statements(
             gap_days.extend(next_day);
             new_day = None;
         }
+        if let Some(gap) = gaps.iter().find(|gap| Some(gap.last_day) > old_day && Some(gap.first_day) <= new_day) {
+            let gap_day = gap.first_day.max(old_day.and_then(|day| day.tomorrow().ok()).unwrap_or(Date::MIN));
+            first_gap = Some(first_gap.map_or((gap_day, gap), |other| other.min((gap_day, gap))));
+            new_day = gap.first_day.yesterday().ok().filter(|day| Some(*day) > old_day);
+        }
         if !rows.is_empty() || new_day.is_some() {
             view.read(logs, |account| {
                 let period = Period { source, old_day, new_day, exported_day: account.get_exported_day() };
-                let (entered, listed_numbers) = (None, BTreeSet::new());
-                AccountPlanner { account, firm, options, period, format_hash, entered, listed_numbers, plan: &mut plan }
-                    .plan_rows(rows)
+                let (entered, recent_payments, listed_numbers) = Default::default();
+                AccountPlanner {
+                    account,
+                    firm,
+                    options,
+                    period,
+                    format_hash,
+                    entered,
+                    recent_payments,
+                    listed_numbers,
+                    plan: &mut plan,
+                }
+                .plan_rows(rows)
             })?;
         }
         plan.attestations
             .extend(new_day.map(|day| (link, build_posted_through(day, next_day.map(|day| (day, &**format_hash))))));
     }
     let warning = describe_days(firm, posted_through, &gap_days);
+    let gap_warning = first_gap
+        .map(|(_, gap)| format!("{}; no day with missing rows is posted, and its credits are only pending", gap.cause));
+    let open_gap =
+        gaps.iter().find(|gap| Some(gap.last_day) > firm.bank_posted_through && Some(gap.last_day) >= firm.bank_from);
+    let last_day = open_gap.map_or(last_day, |gap| last_day.min(gap.first_day.yesterday().ok()));
+    let gap_warning = gap_warning
+        .or(open_gap.filter(|_| firm.source == Source::Bank && posted_through.is_none()).map(|gap| gap.cause.clone()));
     for report in &mut plan.reports {
+        report.gap_day = first_gap.map(|(day, _)| day);
+        report.warnings.extend(gap_warning.clone());
         report.proposed_posted_through =
             last_day.min(firm.today.yesterday().ok()).filter(|_| firm.source == Source::Bank);
         report.missing_day = gap_days.iter().min().copied();
@@ -297,7 +327,8 @@ fn classify_rows(
             }
         }
     }
-    BankReport { layout, items, skipped, proposed_posted_through: None, missing_day: None, warnings, column_layout }
+    let (proposed_posted_through, missing_day, gap_day) = Default::default();
+    BankReport { layout, items, skipped, proposed_posted_through, missing_day, gap_day, warnings, column_layout }
 }
 
 impl MatchedTransaction {
@@ -378,6 +409,8 @@ struct AccountPlanner<'a, 'b> {
     format_hash: &'a str,
     /// The typed payments that may have the money of rows.
     entered: Option<EnteredCredits>,
+    /// With the source `bank`, the other payments that were entered by hand.
+    recent_payments: EnteredCredits,
     /// The pending credits that these files list under their own numbers, so that no other row replaces them.
     listed_numbers: BTreeSet<String>,
     plan: &'a mut StatementPlan,
@@ -389,13 +422,20 @@ impl AccountPlanner<'_, '_> {
         let first_day = rows.iter().map(|row| self.get_item(row).transaction.booking_date).min();
         self.entered = first_day.and_then(|day| match self.period.source {
             Source::Typed if Some(day) <= self.period.old_day => {
-                Some(self.account.read_entered_credits(&[DocumentKind::Payment], to_protocol_date(day)))
+                Some(self.account.read_typed_payments(to_protocol_date(day)))
             }
             Source::Bank => {
                 Some(self.account.read_early_payments(to_protocol_date(day), self.firm.bank_from.map(to_protocol_date)))
             }
             _ => None,
         });
+        if let Some(day) = first_day.filter(|_| self.period.source == Source::Bank) {
+            self.recent_payments = self.account.read_typed_payments(to_protocol_date(day).add_days(-MAX_DEPOSIT_DAYS));
+            let bank_from = self.firm.bank_from.map(to_protocol_date);
+            self.recent_payments
+                .0
+                .retain(|payment| payment.date.or(payment.entry_day).is_none_or(|date| Some(date) >= bank_from));
+        }
         // By prefix, the numbers of the rows that this import books or asks about without a pending credit of their own.
         let mut new_numbers = BTreeMap::<String, Vec<String>>::new();
         rows.sort_by(|first, second| (first.item_index.0, &first.prefix).cmp(&(second.item_index.0, &second.prefix)));
@@ -456,10 +496,20 @@ impl AccountPlanner<'_, '_> {
 
     /// Returns why a payment of the log may have the money of `row`, and counts that payment as used.
     fn find_earlier_payment(&mut self, row: &Row, absent_counts: &mut BTreeMap<String, usize>) -> Option<&'static str> {
-        match self.take_redated_payment(row, absent_counts) {
-            true => Some(REDATED_CAUSE),
-            false => (self.take_typed_payments(row) == Some(true)).then_some(EARLY_PAYMENT_CAUSE),
+        if self.take_redated_payment(row, absent_counts) {
+            return Some(REDATED_CAUSE);
         }
+        let (is_early, item) =
+            (self.take_typed_payments(row) == Some(true), &self.plan.reports[row.item_index.0].items[row.item_index.1]);
+        let (day, today) = (to_protocol_date(item.transaction.value_date), to_protocol_date(self.firm.today));
+        let is_recent = self.recent_payments.take_equal_credit(row.amount, |payment| {
+            let day_count = (day.0 - payment.date.or(payment.entry_day).unwrap_or(today).0).abs();
+            match payment.invoices.iter().any(|number| item.invoices.contains(number)) {
+                true => day_count <= MAX_DEPOSIT_DAYS,
+                false => day_count <= MAX_TRANSFER_DAYS && (payment.invoices.is_empty() || item.invoices.is_empty()),
+            }
+        });
+        if is_early { Some(EARLY_PAYMENT_CAUSE) } else { is_recent.then_some(RECENT_PAYMENT_CAUSE) }
     }
 
     /// Uses up the typed payments that may be the money of `row`, and returns whether they cover it.

@@ -4,6 +4,7 @@ use jiff::civil::Date;
 use roxmltree::Node;
 use sinbrook_protocol::Amount;
 
+use super::periods::{Page, Period};
 use super::statement::{BankLayout, BankStatement, BankTransaction, normalize_identifier};
 use crate::import::error::ImportError;
 use crate::import::matching::is_same_firm;
@@ -34,15 +35,22 @@ pub(super) fn parse_camt(text: &str, own_name: &str) -> Result<BankStatement, Im
         return Err(ImportError::Camt(format!("{:?} has no element {paths}", root.tag_name())));
     };
     let (mut statement, mut numbers) = (BankStatement { layout, ..BankStatement::default() }, 1..);
+    let header = get_element(root, &format!("{}/GrpHdr", path.split('/').next().unwrap_or_default())).ok();
+    let message_page =
+        header.and_then(|header| read_page(get_element(header, "MsgPgntn").ok()?, find_text(header, &["MsgId"])));
     for report in find_elements(root, path) {
         let account = find_identifier(report, &["Acct/Id/IBAN", "Acct/Id/Othr/Id"]);
         let account_currency = find_text(report, &["Acct/Ccy"]).map(|code| code.chars().take(3).collect());
-        statement.period_start = statement.period_start.into_iter().chain(find_period_start(report)).min();
+        let (first_index, mut total) = (statement.items.len(), Some(Amount::ZERO));
         for (entry, number) in find_elements(report, "Ntry").into_iter().zip(&mut numbers) {
             let create_error = |cause| ImportError::Camt(format!("entry {number}: {cause}"));
             let status = find_text(entry, &["Sts", "Sts/Cd", "Sts/Prtry"]);
             let status = status.ok_or_else(|| create_error(describe_missing("Sts")))?;
             let pending_status = ["PDNG", "INFO", "FUTR"].into_iter().find(|code| *code == status);
+            if pending_status.is_none() {
+                let amount = read_own_amount(entry).filter(|_| status == "BOOK");
+                total = total.zip(amount).map(|(total, amount)| Amount::sum_capped([total, amount]));
+            }
             for mut transaction in read_entry(entry, pending_status.is_some(), own_name).map_err(create_error)? {
                 if status != "BOOK" {
                     transaction.ambiguity = Some("its status is not BOOK".into());
@@ -52,8 +60,62 @@ pub(super) fn parse_camt(text: &str, own_name: &str) -> Result<BankStatement, Im
                     .add_transaction(BankTransaction { account: account.clone(), ..transaction }, pending_status)?;
             }
         }
+        let period = read_period(report, &statement.items[first_index..], message_page.as_ref(), total);
+        // The sequence of a report or a notification is not that of the statements.
+        let sequence_number = find_text(report, &["ElctrncSeqNb"]).filter(|_| layout == BankLayout::Camt053);
+        let sequence_number = sequence_number.and_then(|text| text.parse().ok());
+        let balance_currency = get_element(report, "Bal/Amt").ok().and_then(|amount| amount.attribute("Ccy"));
+        let account = (account, account_currency.or(balance_currency.map(String::from)));
+        statement.periods.extend(period.map(|period| Period { account, sequence_number, ..period }));
     }
     Ok(statement)
+}
+
+/// Returns the amount of an entry or a balance.
+fn read_own_amount(parent: Node) -> Option<Amount> {
+    read_signed_amount(get_element(parent, "Amt").ok()?, read_is_credit(parent).ok()??).ok()
+}
+
+fn read_page(pagination: Node, message_id: Option<String>) -> Option<Page> {
+    let number = find_text(pagination, &["PgNb"])?.parse::<u32>().ok()?.max(1).into();
+    let is_last = matches!(&*find_text(pagination, &["LastPgInd"])?.to_lowercase(), "true" | "1" | "yes");
+    (number > 1 || !is_last).then_some(Page { number, is_last, message_id })
+}
+
+/// Returns the days, the page and the balances of `report`, whose booked entries are `items` and add up to `total`.
+fn read_period(
+    report: Node,
+    items: &[BankTransaction],
+    message_page: Option<&Page>,
+    total: Option<Amount>,
+) -> Option<Period> {
+    let balances = find_elements(report, "Bal");
+    let list_balances = |codes: &[&str]| {
+        let has_code =
+            |balance: &&Node| find_text(**balance, &["Tp/CdOrPrtry/Cd"]).is_some_and(|code| codes.contains(&&*code));
+        Vec::from_iter(balances.iter().filter(has_code).copied())
+    };
+    let (opening, closing) = (list_balances(&["OPBD", "PRCD"]).first().copied(), list_balances(&["CLBD"]).pop());
+    let closing_day = closing.and_then(|balance| read_date(balance, &["Dt/Dt", "Dt/DtTm"]).ok()?);
+    let (start, end) = (find_period_start(report), read_date(report, &["FrToDt/ToDtTm"]).ok().flatten());
+    // A period may end at the midnight that starts the next one.
+    let end = closing_day.or(end);
+    let days = || items.iter().map(|item| item.booking_date);
+    let first_day = days().chain(start).min()?;
+    let pagination =
+        ["StmtPgntn", "RptPgntn", "NtfctnPgntn"].into_iter().find_map(|path| get_element(report, path).ok());
+    let page = pagination.and_then(|pagination| read_page(pagination, None)).or(message_page.cloned());
+    Some(Period {
+        first_day,
+        last_day: days().chain(end).fold(first_day, Date::max),
+        has_stated_start: start.is_some(),
+        has_stated_end: end.is_some(),
+        page,
+        opening_balance: opening.and_then(read_own_amount),
+        closing_balance: closing.and_then(read_own_amount),
+        total,
+        ..Period::default()
+    })
 }
 
 /// Returns the first day of the period of `report`, or else the day after its previous closing or that of its opening.
@@ -218,16 +280,27 @@ fn read_charge(parent: Node, transaction: &BankTransaction) -> Result<Amount, St
     }
 }
 
-/// Adds up the charges that are not only pre-advised. Version 02 has no `Rcrd`.
+/// Adds up the charges of an entry or of its details that are not only pre-advised. Version 02 has no `Rcrd`.
 fn sum_charges(parent: Node, transaction: &BankTransaction) -> Result<Amount, String> {
-    let records = find_elements(parent, "Chrgs/Rcrd");
-    let mut amounts = Vec::new();
-    for record in if records.is_empty() { find_elements(parent, "Chrgs") } else { records } {
-        if !matches!(find_text(record, &["ChrgInclInd"]).as_deref(), Some("false" | "0")) {
-            amounts.extend(read_amounts(record, &["Amt", "TtlChrgsAndTaxAmt"], transaction, true)?.first());
+    let sum_records = |records: Vec<Node>, is_included: bool| {
+        let mut amounts = Vec::new();
+        for record in records {
+            if is_included != matches!(find_text(record, &["ChrgInclInd"]).as_deref(), Some("false" | "0")) {
+                amounts.extend(read_amounts(record, &["Amt", "TtlChrgsAndTaxAmt"], transaction, true)?.first());
+            }
         }
+        Ok::<_, String>(Amount::sum_capped(amounts))
+    };
+    let records = find_elements(parent, "Chrgs/Rcrd");
+    if !records.is_empty() {
+        return sum_records(records, true);
     }
-    Ok(Amount::sum_capped(amounts))
+    // A bare total also has the charges that the other level lists as not included.
+    let other_records = match parent.ancestors().skip(1).find(|node| node.has_tag_name("Ntry")) {
+        Some(entry) => find_elements(entry, "Chrgs/Rcrd"),
+        None => find_elements(parent, "NtryDtls/TxDtls/Chrgs/Rcrd"),
+    };
+    Ok((sum_records(find_elements(parent, "Chrgs"), true)? - sum_records(other_records, false)?).max(Amount::ZERO))
 }
 
 fn list_amounts(parent: Node, transaction: &BankTransaction) -> Result<Vec<Amount>, String> {

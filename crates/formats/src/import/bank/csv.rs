@@ -8,6 +8,7 @@ use sinbrook_protocol::Amount;
 use super::balances::BalanceEvidence;
 use super::batches::{BatchParts, mark_itemized_credits};
 use super::direction::{DirectionReader, Movement, find_sign_column};
+use super::running_balance::{BalanceCells, check_running_balance};
 use super::statement::{BankStatement, BankTransaction, normalize_identifier};
 use super::status::{find_status_ambiguity, is_status_heading, update_pending_heading};
 use super::unknown_columns::{
@@ -59,6 +60,7 @@ pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankS
         table.read_title_rows().find_map(|row| find_heading_currency(&row.join_cells(), &options.own_name));
     let mut pending_heading = table.read_title_rows().fold(None, |heading, row| update_pending_heading(heading, &row));
     let (mut rows, words, mut are_dated) = (table.read_rows().peekable(), &VOCABULARY.words, Vec::new());
+    let (mut balance_cells, mut has_bare_charge) = (Vec::new(), false);
     while let Some(row) = rows.next().transpose()? {
         let mut statuses = cells.list_texts(&row, &[Field::Status, Field::ValueDate, Field::BookingDate, Field::Kind]);
         let pending_status = statuses.find(|text| words.pending.contains(text));
@@ -73,6 +75,10 @@ pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankS
             if let Some(previous) = statement.items.last_mut() {
                 previous.other_text += &format!(" {} {}", transaction.reference, transaction.other_text);
             }
+            has_bare_charge |= cells.is_transaction(&row)
+                && cells
+                    .read_amount(&row, Field::Charge)
+                    .is_ok_and(|charge| charge.unwrap_or_default() != Amount::ZERO);
             statement.skipped.push(transaction.to_skipped("it is a total or a footer, or has no amount"));
             check_document_count(statement.skipped.len())?;
             continue;
@@ -106,12 +112,19 @@ pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankS
         transaction.other_names = name_columns.iter().map(|column| row.get_text(*column).into()).collect();
         statement.add_transaction(transaction, pending_status)?;
         are_dated.resize(statement.items.len(), cells.is_transaction(&row));
+        let [balance, charge] =
+            [Field::Balance, Field::Charge].map(|field| cells.read_amount(&row, field).ok().flatten());
+        balance_cells.resize(statement.items.len(), BalanceCells { balance, charge: charge.unwrap_or_default().abs() });
     }
     mark_itemized_credits(&mut statement.items, &are_dated);
     // A footer gives its currency to the rows above it.
     let unlabelled_items = statement.items.iter_mut().filter(|item| item.currency.is_none());
     unlabelled_items.for_each(|item| item.currency.clone_from(&heading_currency));
     statement.set_default_account(&find_title_account(&table).unwrap_or_default());
+    // A row with only a charge changes the balance, and is no item.
+    if cells.has_field(Field::Balance) && !has_bare_charge {
+        check_running_balance(&mut statement, &balance_cells);
+    }
     Ok(statement)
 }
 

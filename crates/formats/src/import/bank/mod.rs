@@ -12,6 +12,10 @@ mod evidence_tests;
 mod party_tests;
 mod payers;
 #[cfg(test)]
+mod period_tests;
+mod periods;
+mod running_balance;
+#[cfg(test)]
 mod spelling_tests;
 mod statement;
 mod status;
@@ -23,6 +27,7 @@ mod written_amount;
 
 pub use attribution::{KnownNumber, NumberIndex, NumberKind, list_aliases};
 pub use payers::{Payer, PayerIndex};
+pub use periods::{Gap, find_first_day, list_gaps};
 pub use statement::{BankLayout, BankStatement, BankTransaction, is_iban};
 pub use text::list_clear_number_keys;
 

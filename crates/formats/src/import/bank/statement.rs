@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::Amount;
 use utoipa::ToSchema;
 
+use super::periods::{Gap, Period};
 use crate::import::error::{ImportError, check_document_count};
 use crate::import::item::SkippedItem;
 use crate::import::layout::ColumnLayout;
@@ -85,9 +86,12 @@ pub struct BankStatement {
     /// The credits among them whose status undoes a booking, with the cause as their `ambiguity`.
     #[serde(skip)]
     pub cancelled: Vec<BankTransaction>,
-    /// The first day of the period that the file states.
+    /// The days and balances of each of its accounts.
     #[serde(skip)]
-    pub period_start: Option<Date>,
+    pub(super) periods: Vec<Period>,
+    /// Where its running balance shows missing rows.
+    #[serde(skip)]
+    pub(super) gaps: Vec<Gap>,
     /// How the columns of a CSV file are read.
     #[serde(flatten)]
     pub column_layout: ColumnLayout,
@@ -96,7 +100,7 @@ pub struct BankStatement {
 impl BankStatement {
     /// Returns the first day that the file is known to cover.
     pub fn get_first_day(&self) -> Option<Date> {
-        self.items.iter().map(|item| item.booking_date).chain(self.period_start).min()
+        self.items.iter().map(|item| item.booking_date).chain(self.periods.iter().map(|period| period.first_day)).min()
     }
 
     /// Returns the day of its last transaction.
@@ -108,6 +112,8 @@ impl BankStatement {
     pub fn set_default_account(&mut self, account: &str) {
         let account = normalize_identifier(account);
         self.items.iter_mut().filter(|item| item.account.is_none()).for_each(|item| item.account.clone_from(&account));
+        let periods = self.periods.iter_mut().filter(|period| period.account.0.is_none());
+        periods.for_each(|period| period.account.0.clone_from(&account));
     }
 
     /// Doubts each credit that has the bank reference, the amount and the text of an earlier one.

@@ -128,3 +128,27 @@ fn keeps_a_typed_payment_across_a_change_of_the_source() {
         ("a question already", "import 15 2: 6,Landlord,-5,A; source typed; today 16; posted-through 16", "1000/700 ?300"),
     ]);
 }
+
+#[test]
+#[rustfmt::skip]
+fn posts_only_the_days_before_a_gap() {
+    let file = "Date,Name,Amount,Balance,Text\n2027-01-05,Corner Bakery,100,100,A\n2027-01-06,Landlord,-10,90,B\n";
+    let (missing, last) = ("2027-01-07,Corner Bakery,500,590,C\n", "2027-01-08,Corner Bakery,20,610,D");
+    assert_scenarios("source bank 2; invoice INV-1 1000", &[
+        ("10706", &format!("import 8 2: {file}{last}"), "900/880"),
+        ("closed", &format!("import 8 2: {file}{last}; import 8: {file}{missing}{last}"), "380/380"),
+        ("its days are posted", &format!("import 8 2: {file}{missing}{last}; import 9: {file}{last}\n2027-01-09,Corner Bakery,1,611,E"), "379/379"),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn asks_about_a_row_that_a_payment_by_hand_may_have() {
+    let import = |day, text| format!("today 28; import {day} 15: Date,Name,Amount,Text\n2027-01-{day},Corner Bakery,400,{text}");
+    assert_scenarios("source bank 2; invoice INV-1 400; invoice INV-2 1000; import 13 2: 2,Landlord,-5,A", &[
+        ("10530: recorded reduction", &format!("cap INV-1 0; import 14 14: 7,Landlord,-5,A; record; {}", import(18, "Cheque INV-1")), "1000/0 ?400"),
+        ("late cheque", &format!("import 14 14: 7,Landlord,-5,A; pay! P 400 INV-1; {}", import(27, "INV-1")), "1000/0 ?400"),
+        ("another invoice", &format!("import 14 14: 7,Landlord,-5,A; pay! P 400 INV-1; {}", import(18, "INV-2")), "600/0"),
+        ("much later", &format!("import 14 14: 7,Landlord,-5,A; pay! P 400; {}", import(27, "Flour")), "600/0"),
+    ]);
+}
