@@ -1,4 +1,3 @@
-# Expected failure: bug 10314
 """A change of the firm's details is answered 200 and is durable, but its audit record is not yet. A kill right after the answer leaves the
 change without an author. A key replacement has the same gap."""
 

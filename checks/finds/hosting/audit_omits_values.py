@@ -1,4 +1,3 @@
-# Expected failure: bug 10309
 """The audit list is documented to have each changing request with its numbers, amounts and limits. It drops a list of 20 invoice numbers and
 a removed approval limit, and has no value at all of a request whose body is a JSON array, which the node executes."""
 

@@ -53,7 +53,7 @@ pub struct DocumentAuthor {
 }
 
 impl Service {
-    /// Runs `change`, whose effects are never durable before `audit_record`.
+    /// Runs `change`, whose effects on the ledger are never durable before `audit_record`.
     pub async fn run_audited<T>(
         &self,
         audit_record: AuditRecord,
@@ -72,6 +72,11 @@ impl Service {
             write_record(&AuditRecord { failed: true, ..audit_record });
         }
         result
+    }
+
+    /// Returns once the records of the changes that have started are durable.
+    pub async fn wait_for_audit_records(&self) {
+        self.engine.read(|_| ()).await;
     }
 
     /// Returns up to `limit` records from `cursor` on with their times and the peers that they name, newest first.

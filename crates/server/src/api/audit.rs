@@ -26,12 +26,19 @@ use super::parameters::find_operation;
 use super::{ApiError, AppState, Json, JsonResult, Path, Query, RawBody, ServiceState};
 
 /// The fields and parameters that a record keeps. Any other may be a secret.
-const RECORDED_NAMES: &str = "accepted_limit account_code account_number address amount corrections \
-    daily_approval_limit delay_hours due_by enabled file_name force from granted_limit hours iban invoices kind label \
-    name note number posted_through raise_limit references role set_off_enabled signing_key source to trustline_id";
+const RECORDED_NAMES: &str = "accepted_limit account_code account_number address after_due_date amount \
+    collected_customers corrections currency daily_approval_limit delay_hours due_by enabled file_name force from \
+    granted_limit hours iban invoices kind label name note number payment_run posted_through raise_limit references \
+    role set_off_enabled signing_key source to trustline_id";
+/// The fields whose null removes a value. Any other null equals an omitted field.
+const NULLABLE_NAMES: [&str; 3] = ["account_code", "daily_approval_limit", "hours"];
 /// The ends of the paths whose body is a file or a batch, and is not recorded.
 const BULK_PATH_ENDS: [&str; 4] = ["/bank-statements", "/batch", "/import", "/imports"];
-const MAX_VALUE_BYTES: usize = 256;
+/// A record has only the size of a longer value. The invoice numbers of one document fit.
+const MAX_VALUE_BYTES: usize = 32 * 1024;
+/// The starts of the paths whose effects are all in the ledger, where they are never durable before the record.
+/// The request of any other path waits for its record, at the cost of one more sync.
+const LEDGER_PATH_STARTS: [&str; 2] = ["/v1/documents", "/v1/invoices"];
 /// These routes change nothing, or record only what succeeds, so that read-only access cannot fill the disk.
 const UNRECORDED_PATHS: [&str; 3] = ["/v1/invitations/preview", "/v1/password", "/v1/session"];
 /// A `GET` of it is a numbered export, unless the role is read-only.
@@ -72,10 +79,15 @@ pub(super) async fn record_change(
     }
     if !BULK_PATH_ENDS.iter().any(|end| path.ends_with(end)) {
         let RawBody(bytes) = RawBody::from_request(Request::new(std::mem::take(request.body_mut())), &()).await?;
-        let fields = serde_json::from_slice::<BTreeMap<String, &RawValue>>(&bytes).unwrap_or_default();
-        values.extend(fields.into_iter().filter_map(|(name, text)| {
-            Some((name, Some(text.get()).filter(|text| text.len() <= MAX_VALUE_BYTES)?.parse().ok()?))
-        }));
+        // Serde also reads a struct from an array, whose values have no names.
+        if bytes.trim_ascii_start().starts_with(b"[") {
+            return Err(ApiError::bad_request("the body must be a JSON object, and is an array"));
+        }
+        for (name, text) in serde_json::from_slice::<BTreeMap<String, &RawValue>>(&bytes).unwrap_or_default() {
+            let value =
+                Some(text.get()).filter(|text| text.len() <= MAX_VALUE_BYTES).and_then(|text| text.parse().ok());
+            values.entry(name).or_insert(value.unwrap_or_else(|| format!("({} bytes)", text.get().len()).into()));
+        }
         *request.body_mut() = Body::from(bytes);
     }
     for (name, value) in &path_values {
@@ -83,14 +95,19 @@ pub(super) async fn record_change(
         values.insert(name.into(), value.into());
     }
     values.retain(|name, value| {
-        !value.is_null()
+        (!value.is_null() || NULLABLE_NAMES.contains(&name.as_str()))
             && RECORDED_NAMES.split(' ').any(|other| other == name)
-            && value.to_string().len() <= MAX_VALUE_BYTES
     });
     let record =
         AuditRecord { author: caller.name.to_string(), route: format!("{method} {path}"), values, failed: false };
     let is_failure = |response: &Response| !response.status().is_success();
-    Ok(service.run_audited(record, AUTHOR.scope(Some(caller.name), next.run(request)), is_failure).await)
+    let change = async {
+        if !LEDGER_PATH_STARTS.iter().any(|start| path.starts_with(start)) {
+            service.wait_for_audit_records().await;
+        }
+        AUTHOR.scope(Some(caller.name), next.run(request)).await
+    };
+    Ok(service.run_audited(record, change, is_failure).await)
 }
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {

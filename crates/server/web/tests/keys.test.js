@@ -22,6 +22,7 @@ test("blocks a key, replaces it, and continues the trustline once the new one is
   const key = await bakery.getCard("Your key").locator("code").innerText();
 
   await mill.clickButton("Approve new key");
+  await mill.waitForText("dialog", /queued.*before it replaced the key.*saved/);
   await mill.submitDialog({ "Their new key": key }, "Approve");
   await mill.waitForText(".figure", /Owes you100\.00/);
 });

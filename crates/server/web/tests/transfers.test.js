@@ -98,3 +98,29 @@ test("withdraws an announcement only after a question", async () => {
   await bakery.submitDialog({ "This payment was not sent, or has come back": true }, "Withdraw");
   await bakery.waitForText(".figure", /400\.00\s*0\.00 held/);
 });
+
+test("posts nothing while the day on screen differs from the confirmed one", async () => {
+  const { mill, id } = await startWithInvoice();
+  mill.node.runCommand("source", "bank", "--from", TODAY);
+  await mill.previewStatement("Bakery,400,M-1");
+  await mill.page.getByLabel("Complete through").fill(TODAY);
+  await mill.clickButton("Confirm these days");
+  await mill.waitForText(".totals", "New 1 row, 400.00");
+  await mill.page.getByLabel("Complete through").fill("2020-01-01");
+  await mill.clickButton("Record 1 payment");
+  await mill.waitForText(".error", "changed an answer");
+  assert.equal((await mill.node.getTrustline(id)).balance, "1000.00");
+});
+
+test("reuses no attested day for the next file", async () => {
+  const { mill } = await startPair();
+  const buildFiles = (/** @type {string} */ number) => ({
+    "sales.csv": ["counterparty,number,amount", `Bakery,${number},10`],
+  });
+  await mill.previewFiles("Invoices", buildFiles("M-1"));
+  await mill.page.getByText("Options and columns").click();
+  await mill.page.getByLabel("Payments recorded up to").fill(TODAY);
+  await mill.chooseFiles(buildFiles("M-2"));
+  await mill.waitForText("td", "M-2");
+  assert.equal(await mill.page.getByLabel("Payments recorded up to").inputValue(), "");
+});

@@ -40,7 +40,7 @@ export function createBlockButton(trustline) {
 export function createApproveKeyButton(trustline) {
   const content = {
     title: `New key: ${formatFirm(trustline)}`,
-    note: "Get it from the firm in person, or by a telephone number that you know. Whoever has this key can act as the firm, and its previous key is refused.",
+    note: "Get it from the firm in person, or by a telephone number that you know. Whoever has this key can act as the firm, and its previous key is refused. Every document that its node has queued, also before it replaced the key, is then saved and can be set off. Ask the firm to check its outbox first.",
     fields: [{ name: "signing_key", label: "Their new key" }],
     submitLabel: "Approve",
   };

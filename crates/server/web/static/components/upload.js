@@ -41,6 +41,14 @@ async function readSnapshot(file) {
 const areEqual = (first, second) =>
   first.length === second.length && first.every((byte, index) => byte === second[index]);
 
+/** @param {Element} card Returns the values of its forms, without the filters of its lists, as one text. */
+const readAnswers = (card) =>
+  JSON.stringify(
+    [...card.querySelectorAll("form:has(> fieldset)")].flatMap((form) => [
+      ...new FormData(/** @type {HTMLFormElement} */ (form)),
+    ]),
+  );
+
 /**
  * @template Report
  * @param {UploadOptions<Report>} options
@@ -48,6 +56,7 @@ const areEqual = (first, second) =>
 export function createUploadCards({ title, note, isMultiple, fields, upload, render }) {
   /** @type {File[]} */
   let chosenFiles = [];
+  let hasUnpostedFiles = false;
   const [fileNames, output] = [createBox("muted"), createBox("form")];
 
   /** @type {(files: File[], query: Query) => Promise<Node>} */
@@ -56,6 +65,9 @@ export function createUploadCards({ title, note, isMultiple, fields, upload, ren
     const copies = snapshots.map(({ copy }) => copy);
     const extendPreview = (/** @type {Query} */ changes = {}) => showPreview({ ...query, ...changes });
     const post = async () => {
+      if (readAnswers(card) !== previewedAnswers) {
+        throw new Error("You have changed an answer since this preview, so nothing was posted. Confirm it first.");
+      }
       const current = await Promise.all(files.map(readSnapshot)).catch(() => null);
       if (!current?.every(({ bytes }, index) => areEqual(bytes, snapshots[index].bytes))) {
         showToast("warning", "The file has changed since its preview, so nothing was posted.");
@@ -64,13 +76,16 @@ export function createUploadCards({ title, note, isMultiple, fields, upload, ren
       output.replaceChildren(
         createCard("Result", ...render(await upload(copies, query), { showPreview: extendPreview })),
       );
+      clearDates();
     };
     const report = await upload(copies, { ...query, dry_run: true });
-    return createCard(
+    const card = createCard(
       "Preview",
       createNote(PREVIEW_NOTE),
       ...render(report, { showPreview: extendPreview, post, query }),
     );
+    const previewedAnswers = readAnswers(card);
+    return card;
   };
   const showPreview = async (/** @type {Query} */ query = {}) => {
     if (chosenFiles.length === 0) return;
@@ -83,7 +98,14 @@ export function createUploadCards({ title, note, isMultiple, fields, upload, ren
     });
     placeholder.replaceWith(content);
   };
+  // A date is the owner's statement about certain files, so it must not carry over to others.
+  const clearDates = () => {
+    for (const input of form.querySelectorAll("input[type=date]")) /** @type {HTMLInputElement} */ (input).value = "";
+    hasUnpostedFiles = false;
+  };
   const takeFiles = () => {
+    if (hasUnpostedFiles) clearDates();
+    hasUnpostedFiles = true;
     chosenFiles = [...(input.files ?? [])];
     fileNames.textContent =
       chosenFiles.length > 3 ? `${chosenFiles.length} files` : chosenFiles.map(({ name }) => name).join(", ");
