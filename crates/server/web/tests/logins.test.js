@@ -74,6 +74,8 @@ test("sets a single node up, and resets the owner's password with the recovery p
   await bakery.waitForText(".error", "password is wrong");
   await bakery.selectTab("Forgot it");
   const reset = { "Recovery phrase": phrase, "Login name": "Anna", ...repeatPassword("another password") };
+  await submitCard(bakery, { ...reset, "Login name": "Anna B" }, "Set password");
+  await bakery.waitForText(".error", /o owner.*"Anna"/);
   await submitCard(bakery, reset, "Set password");
   await bakery.waitForText("h2", "Your firm");
   await bakery.page.goto(new URL("#/", link).href);

@@ -46,7 +46,7 @@ pub struct SignInRequest {
 pub struct SetupRequest {
     /// The secret of a login's link.
     setup_token: Option<String>,
-    /// The firm's phrase. It makes `name` an owner, and adds that login if there is none.
+    /// The firm's phrase. It sets the password of the owner `name`, or adds that login if no person is an owner.
     recovery_phrase: Option<String>,
     /// The name of the login. The link of an owner also accepts a new one.
     name: String,
@@ -212,7 +212,7 @@ impl Service {
         let update = self.update_logins(None, move |settings, signing_key| {
             let (old_name, role) = match &link {
                 Some(link) => find_link(settings, signing_key, link).map(|(login, _)| (&login.name, login.role))?,
-                None => (&name, Role::Owner),
+                None => check_owner_name(settings, &name).map(|()| (&name, Role::Owner))?,
             };
             let old_key = get_login_key(old_name);
             let name = match role {
@@ -270,6 +270,19 @@ fn find_link<'a>(
     let found = iter_logins(settings, signing_key).find(|(_, other)| other.verifier == *link && is_open_link(other));
     let message = "the link is used, expired or replaced; sign in with your password, or ask for a new link";
     found.ok_or_else(|| ServiceError::new(ErrorCode::Unauthorized, message))
+}
+
+/// Fails unless the recovery phrase may set a password for `name`: it is a person who is an owner, or the first one.
+fn check_owner_name(settings: &LocalSettings, name: &str) -> Result<(), ServiceError> {
+    let is_owner = |login: &&Login| login.role == Role::Owner && login.kind == LoginKind::Person;
+    let owner_names = Vec::from_iter(settings.logins.values().filter(is_owner).map(|login| &login.name));
+    let message = match settings.logins.get(&get_login_key(name)) {
+        Some(login) if is_owner(&login) => return Ok(()),
+        None if owner_names.is_empty() => return Ok(()),
+        _ if owner_names.is_empty() => format!("name {name:?} belongs to another login"),
+        _ => format!("no owner has the login name {name:?}; the owners are {owner_names:?}"),
+    };
+    Err(ServiceError::new(ErrorCode::Conflict, message))
 }
 
 /// Gives the password hash `verifier` to the login with `key`, and starts a session.
