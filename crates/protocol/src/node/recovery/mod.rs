@@ -329,10 +329,18 @@ impl Node {
     pub(super) fn is_link_waiting(&self, link: LinkId) -> bool {
         let Recovery { key, gate, locator, sessions, answers, unapplied_count, .. } = &*self.recovery;
         let is_answered = sessions.contains_key(&link) && answers.contains_key(&link);
-        let needs_answer = key.is_some() && (locator.holders.is_empty() || self.is_holder(link));
+        // A peer that has blocked this node's key sends no inventory, but its open reservations must settle.
+        let may_answer = key.is_some() && !self.links[link.get_index()].replica.is_blocked_by_peer;
+        let needs_answer = may_answer && (locator.holders.is_empty() || self.is_holder(link));
         // The peer must learn of a loss before it compares the logs.
         let must_report_loss = key.is_some() && !sessions.contains_key(&link) && self.has_lost_disk(link);
         *gate != Gate::Open || must_report_loss || (needs_answer && (!is_answered || *unapplied_count > 0))
+    }
+
+    /// Takes the notice that the peer of `link` has blocked this node's key.
+    pub(super) fn handle_key_blocked(&mut self, link: LinkId) {
+        self.links[link.get_index()].replica.is_blocked_by_peer = true;
+        self.recovery.needs_review = true;
     }
 
     /// Returns true if the follower of `link` must not announce its head yet.
