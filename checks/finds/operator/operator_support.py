@@ -65,8 +65,14 @@ def wait_for_holders(node, holder_count, timeout=60):
 def wait_until_running(node, timeout=60):
     def is_running():
         # A node that has recovered a later config.toml restarts, which can close a connection.
-        (first_code, status), (second_code, recovery) = (node.send_request("GET", path) for path in ("/v1/status", "/v1/recovery"))
-        return first_code == second_code == 200 and recovery["state"] == "running" and status["synced_count"] == status["trustline_count"]
+        (first_code, status), (second_code, recovery) = (
+            node.send_request("GET", path) for path in ("/v1/status", "/v1/recovery")
+        )
+        return (
+            first_code == second_code == 200
+            and recovery["state"] == "running"
+            and status["synced_count"] == status["trustline_count"]
+        )
 
     return wait_until(is_running, timeout)
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10207
 """A firm whose three holders have no open port has a relay, through which they can reach it at any address. After `recover` at a new address
 from another partner, the node does not know that relay, and waits for its holders for good."""
 

@@ -14,7 +14,7 @@ use sinbrook_store::backup::{Encryption, PendingBackup};
 use sinbrook_store::config::{Config, generate_token, load_identity};
 use sinbrook_store::initialization::initialize_data_directory;
 use sinbrook_store::phrase::RecoveryPhrase;
-use sinbrook_store::restore::{Restoration, restore_backup};
+use sinbrook_store::restore::{Restoration, check_export_unused, mark_export_used, restore_backup};
 
 use crate::control::{FirmStatus, ProcessState, reload_firm};
 use crate::directory::{CommandLock, HostDirectory, rename_durably, write_firm};
@@ -114,6 +114,7 @@ pub fn import_firm(
     if let Some(id) = directory.list_ids()?.into_iter().find(has_key) {
         bail!("the host already has the firm of {}, as {id}", path.display());
     }
+    check_export_unused(path)?;
     let has_id = path.extension().is_some_and(|extension| extension == "backup" || extension == "export");
     let file_id = path.file_stem().and_then(|stem| stem.to_str()).filter(|id| has_id && validate_id(id).is_ok());
     let id = choose_id(directory, id.or(file_id), &restoration.config.name)?;
@@ -125,6 +126,7 @@ pub fn import_firm(
         None => build_settings(&lock, program)?,
     };
     let (setup_link, status) = (setup_link.transpose()?, admit_firm(directory, &lock, &id, settings)?);
+    restoration.new_key.inspect(|_| mark_export_used(path));
     Ok((NewFirm { id, setup_link, status }, restoration))
 }
 

@@ -40,6 +40,8 @@ pub const ADDRESS_SECTION: &str = "addresses";
 pub const PEER_KEY_SECTION: &str = "contacts/peer_keys";
 /// The local record with the encoded [`Locator`], without its `bootstrap`.
 pub const LOCATOR_KEY: &str = "local/locator";
+/// The local record in which the driver lists the first keys of the firm's relays.
+pub const RELAYS_KEY: &str = "local/relays";
 /// The local record that makes the next start enter restored mode.
 pub const RESTORE_KEY: &str = "local/must-restore";
 /// The local record that makes a restored node take its logs only from the other ends, which ends a conflict of logs.

@@ -265,6 +265,10 @@ async fn serve_node(
 fn load_settings(store: &mut Store, config: &Config) -> Result<(LocalSettings, PeerList), StoreError> {
     let reader = store.open_reader()?;
     let mut local_settings = LocalSettings::read(&reader)?;
+    // The file of a restored node may be older than the override, which has no effect until the two agree.
+    if reader.is_restored()? {
+        return Ok((local_settings, PeerList::read(&reader)?));
+    }
     let has_new_switch = local_settings.clearing_switch.take_if(|old| old.configured != config.clearing).is_some();
     if local_settings.clearing_hours.take_if(|old| old.configured != config.clearing_hours).is_some() || has_new_switch
     {

@@ -14,7 +14,7 @@ use sinbrook_service::own_key::read_phrase_offline;
 use sinbrook_store::DirectoryError;
 use sinbrook_store::backup::{Encryption, PendingBackup};
 use sinbrook_store::phrase::RecoveryPhrase;
-use sinbrook_store::restore::{Restoration, restore_backup};
+use sinbrook_store::restore::{Restoration, check_export_unused, mark_export_used, restore_backup};
 
 use crate::action::block_on;
 use crate::phrase::{NEW_KEY_ADVICE, format_phrase, print_phrase};
@@ -86,6 +86,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             (format!("Wrote {}. {note}", arguments.file.display()), arguments)
         }
         Command::Restore(arguments) => {
+            check_export_unused(&arguments.file)?;
             let Restoration { config, notes, new_key, .. } =
                 match restore_backup(&arguments.file, &arguments.data_directory, None) {
                     Err(error @ DirectoryError::NeedsPhrase) => {
@@ -101,6 +102,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                 arguments.data_directory.display()
             );
             if let Some(key) = new_key {
+                mark_export_used(&arguments.file);
                 return report_move(&arguments, text, key);
             }
             (format!("{text}It fetches everything since the backup from its peers.\n{CONFIRMATION_NOTE}"), arguments)

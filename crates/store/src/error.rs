@@ -32,6 +32,19 @@ pub enum DirectoryError {
         .0.display()
     )]
     Duplicate(PathBuf),
+    /// An export would claim that the ledger lacks nothing.
+    #[error(
+        "the node is restored and may lack what its partners hold, so it cannot move yet; run it until `sinbrook \
+         recovery` shows a stored record, or write an ordinary backup, which `restore` and `host import` take too"
+    )]
+    Restored,
+    /// The export has this marker beside it.
+    #[error(
+        "the export was restored before, and lacks the key that the firm got then; run `sinbrook recover` with the new \
+         recovery phrase. If no partner has approved that key, delete {} and repeat",
+        .0.display()
+    )]
+    UsedExport(PathBuf),
     /// The backup cannot be written.
     #[error("cannot write the backup: {0}")]
     Write(#[from] rusqlite::Error),

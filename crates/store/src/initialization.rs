@@ -7,6 +7,7 @@ use sinbrook_protocol::{PublicKey, Signer};
 use sinbrook_reports::create_books;
 
 use crate::config::{CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, generate_key_line, load_identity};
+use crate::config_merge::{ConfigStamps, mark_config_as_old};
 use crate::{DirectoryError, database};
 
 /// What [`initialize_data_directory`] has found.
@@ -47,6 +48,14 @@ pub fn initialize_data_directory(
         database::create_new_ledger(data_directory)?;
         key_file.commit()?;
         identity = Some(load_identity(data_directory)?);
+    }
+    if is_recovery {
+        // `init` has no option for the other keys, so their values are no decision.
+        let mut edited_keys = vec!["name", "currency", "listen_address", "advertised_address", "relay"];
+        edited_keys.extend(config.registration_number.as_ref().map(|_| "registration_number"));
+        edited_keys.extend(config.postal_address.as_ref().map(|_| "postal_address"));
+        edited_keys.extend(config.backup_directory.as_ref().map(|_| "backup_directory"));
+        mark_config_as_old(data_directory, config, &ConfigStamps::new(), &edited_keys)?;
     }
     config_file.commit()?;
     Ok(Initialization { public_key: identity.map(|identity| identity.get_public_key()), is_recovery })

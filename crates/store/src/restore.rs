@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io;
-use std::path::Path;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
 use sinbrook_formats::calendar::read_wall_clock;
@@ -11,7 +11,7 @@ use sinbrook_platform::files::{
     attach_path, create_private_directory, read_text_file, remove_temporary_files, write_private_file,
 };
 use sinbrook_protocol::recovery::RESTORE_KEY;
-use sinbrook_protocol::{Identity, PublicKey, Signer};
+use sinbrook_protocol::{Digest, Identity, PublicKey, Signer};
 use sinbrook_reports::create_books;
 use sinbrook_sqlite::checksums::{TrustedPages, fill_checksums};
 use tempfile::NamedTempFile;
@@ -116,6 +116,31 @@ pub fn restore_backup(
     let new_key = is_export.then(|| load_identity(data_directory)).transpose()?;
     let new_key = new_key.map(|identity| identity.get_signing_key());
     Ok(Restoration { config: own_config, notes, new_key, hosting_text })
+}
+
+/// Returns the path and the text of the marker that says that the export at `path` was restored.
+fn describe_export_marker(path: &Path) -> Option<(PathBuf, String)> {
+    // A pipe has no directory, and cannot be read twice. The header of each export has a random salt.
+    let mut header = [0; 128];
+    path.is_file().then(|| File::open(path)?.read_exact(&mut header))?.ok()?;
+    let id = hex::encode(&Digest::compute(&[&header]).0[..8]);
+    Some((path.with_added_extension("restored"), format!("The export {id} was restored, and is out of date.\n")))
+}
+
+/// Fails if the file at `path` is an export that was restored before. A second restore would make yet another key, which
+/// cannot read what the firm has stored with its partners since.
+pub fn check_export_unused(path: &Path) -> Result<(), DirectoryError> {
+    match describe_export_marker(path) {
+        Some((path, text)) if fs::read_to_string(&path).is_ok_and(|other| other == text) => {
+            Err(DirectoryError::UsedExport(path))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Records beside the export at `path` that it is restored, unless its directory is read-only.
+pub fn mark_export_used(path: &Path) {
+    describe_export_marker(path).map(|(path, text)| fs::write(path, text));
 }
 
 /// What a backup has besides the ledger.

@@ -7,8 +7,9 @@ use std::time::Duration;
 use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
 use sinbrook_platform::descriptors;
 use sinbrook_protocol::node::TrustlineView;
+use sinbrook_protocol::recovery::RELAYS_KEY;
 use sinbrook_protocol::storage::Record;
-use sinbrook_protocol::{PublicKey, Time, TrustlineId};
+use sinbrook_protocol::{PublicKey, Time, TrustlineId, wire};
 use sinbrook_store::address::{AddressAnnouncement, MAX_RELAYS, format_relayed_address, parse_relayed_address};
 use sinbrook_store::config::Config;
 use sinbrook_store::peer_list::{PeerList, PeerRecord};
@@ -38,6 +39,8 @@ struct Peers {
     states: BTreeMap<PublicKey, PeerState>,
     /// A former and the current address of each peer that relays and has moved.
     moved_relays: Vec<(String, String)>,
+    /// The first keys of this node's relays, if they have changed since the last [`PeerTable::take_changes`].
+    changed_relay_keys: Option<Vec<PublicKey>>,
 }
 
 /// The addresses and the connection state of every peer. The engine, the dialer and the API share it.
@@ -62,7 +65,12 @@ impl PeerTable {
         let table = Self {
             own_key,
             host_address: None,
-            peers: Mutex::new(Peers { list, states: BTreeMap::new(), moved_relays: Vec::new() }),
+            peers: Mutex::new(Peers {
+                list,
+                states: BTreeMap::new(),
+                moved_relays: Vec::new(),
+                changed_relay_keys: None,
+            }),
             own_announcement: watch::Sender::new(announcement),
             address_signal: watch::Sender::new(()),
         };
@@ -79,7 +87,12 @@ impl PeerTable {
 
     /// Returns the records of the ledger that have changed since the last call.
     pub(crate) fn take_changes(&self) -> Vec<Record> {
-        self.lock_peers().list.take_changes(read_wall_clock)
+        let mut peers = self.lock_peers();
+        let mut records = peers.list.take_changes(read_wall_clock);
+        let build_record =
+            |keys| Record { key: RELAYS_KEY.into(), stamp: read_wall_clock(), value: Some(wire::encode(&keys)) };
+        records.extend(peers.changed_relay_keys.take().map(build_record));
+        records
     }
 
     /// See [`PeerList::merge_addresses`].
@@ -277,13 +290,18 @@ impl PeerTable {
                 let address = record.announcement.address.as_ref().filter(|_| record.announcement.is_relay)?;
                 let is_connected = matches!(peers.states.get(peer_key), Some(PeerState::Connected { .. }));
                 let id = TrustlineId::from_keys(self.own_key, *peer_key);
-                Some(((!is_connected, !own.relays.contains(address), id), address.clone()))
+                Some(((!is_connected, !own.relays.contains(address), id), (*peer_key, address.clone())))
             };
             let ranking: BTreeMap<_, _> = peers.list.get_records().iter().filter_map(rank_relay).collect();
             let best = ranking.into_iter().take(MAX_RELAYS - usize::from(self.host_address.is_some()));
-            let chosen = BTreeMap::from_iter(best.map(|((.., id), address)| (id, address)));
-            let relays = self.host_address.iter().cloned().chain(chosen.into_values()).collect();
-            std::mem::replace(&mut own.relays, relays) != own.relays
+            let chosen = BTreeMap::from_iter(best.map(|((.., id), relay)| (id, relay)));
+            let (relay_keys, addresses): (Vec<_>, Vec<_>) = chosen.into_values().unzip();
+            let relays = self.host_address.iter().cloned().chain(addresses).collect();
+            let is_changed = std::mem::replace(&mut own.relays, relays) != own.relays;
+            if is_changed && !relay_keys.is_empty() {
+                peers.changed_relay_keys = Some(relay_keys);
+            }
+            is_changed
         });
     }
 

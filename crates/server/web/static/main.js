@@ -25,14 +25,14 @@ import { createLoginsView } from "./views/logins.js";
 import { createPaymentRunView } from "./views/payment-runs.js";
 import { createReportsView } from "./views/reports.js";
 import { createSetOffsView } from "./views/set-offs.js";
-import { createSetupView } from "./views/setup.js";
+import { createPhraseReminder, createPhraseView, createSetupView } from "./views/setup.js";
 import { createJoinCard, createPasswordCard, createSignInCard } from "./views/sign-in.js";
 import { createTrustlineView } from "./views/trustline.js";
 import { createTrustlinesView } from "./views/trustlines.js";
 
 const REFRESH_INTERVAL_MS = 3000;
 const KEY_REPLACED_MESSAGE =
-  "The node has replaced your key and your tokens. Sign in with the link that “sinbrook page” prints, and give the new key under Trustlines to each trading partner.";
+  "The node has replaced your key and your tokens. Sign in with your new password, or the link that “sinbrook page” prints. Write down your new recovery phrase, and give the new key under Trustlines to each trading partner.";
 
 /** @type {{path: string, label: string, createView: (id?: string) => import("./dom.js").Child[], isWrite?: boolean}[]} */
 const SECTIONS = [
@@ -51,6 +51,7 @@ const SECTIONS = [
   { path: "account", label: "Account", createView: createLoginsView },
 ];
 const SETUP_SECTION = { path: "setup", label: "Set-up", createView: createSetupView };
+const PHRASE_SECTION = { path: "phrase", label: "Recovery phrase", createView: createPhraseView };
 
 const header = /** @type {HTMLElement} */ (document.querySelector("header"));
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
@@ -86,12 +87,14 @@ async function signOut() {
   location.assign("#token=");
 }
 
-/** @param {import("#api").Status} status */
-function showSection(status) {
+/** @type {(status: import("#api").Status, needsPhrase: boolean) => void} */
+function showSection(status, needsPhrase) {
   const [, path, id] = location.hash.match(/^#\/([\w-]*)(?:\/(\w+))?$/) ?? [];
   const sections = SECTIONS.filter(({ isWrite }) => canWrite() || !isWrite);
   const isSetup = path === "setup" && isOwner() && status.trustline_count === 0;
-  const current = isSetup ? SETUP_SECTION : (sections.find((section) => section.path === path) ?? sections[0]);
+  const isPhrase = (path === "phrase" && isOwner()) || (path === "setup" && needsPhrase);
+  const steps = (isSetup && SETUP_SECTION) || (isPhrase && PHRASE_SECTION);
+  const current = steps || (sections.find((section) => section.path === path) ?? sections[0]);
   const links = sections.map(({ path, label }) =>
     createElement("a", { href: `#/${path}`, "aria-current": path === current.path && "page" }, label),
   );
@@ -103,7 +106,7 @@ function showSection(status) {
     createElement("nav", {}, ...(isSetup ? [] : links)),
     createBox("session muted", facts, createButton("Sign out", signOut, "link")),
   );
-  replaceChildren(main, ...current.createView(id));
+  replaceChildren(main, needsPhrase && !steps && createPhraseReminder(), ...current.createView(id));
   shownHash = location.hash;
   scrollTo(0, 0);
   if (!isSetup) openPendingInvitation();
@@ -116,9 +119,10 @@ async function refreshPage() {
   try {
     await loadAccess();
     const status = shownHash === location.hash ? null : await getJson("/v1/status");
+    const needsPhrase = Boolean(status) && isOwner() && (await getJson("/v1/recovery")).needs_phrase;
     if (token !== getToken()) return;
     connectionError.replaceChildren();
-    if (status && shownHash !== location.hash) showSection(status);
+    if (status && shownHash !== location.hash) showSection(status, needsPhrase);
     else await refreshRegions();
   } catch (error) {
     if (token !== getToken()) return;

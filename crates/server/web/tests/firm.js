@@ -79,6 +79,18 @@ export async function startWithSetOff(amount) {
   return pair;
 }
 
+/** @param {Page} page Shows the recovery phrase next. Returns its words, once it has confirmed them. */
+export async function confirmPhrase(page) {
+  const button = page.getByRole("button", { name: "I have written them down" });
+  await button.waitFor();
+  const words = await page.getByRole("listitem").allTextContents();
+  await button.click();
+  for (const label of await page.locator("label").allTextContents())
+    await page.getByLabel(label, { exact: true }).fill(words[Number(label.slice(5)) - 1]);
+  await page.getByRole("button", { name: "Confirm", exact: true }).click();
+  return words;
+}
+
 export class Firm {
   /** Each script error, policy violation and request to another origin. @type {string[]} */
   problems = [];

@@ -3,12 +3,12 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
-import { browser } from "./firm.js";
+import { browser, confirmPhrase } from "./firm.js";
 import { BINARY, WAIT_TIMEOUT_MS, waitUntil } from "./node.js";
 
 /** @import { Page } from "playwright-core" */
@@ -38,15 +38,11 @@ async function setUpFirm(page, name) {
   const login = { "Login name": "Anna", "New password": PASSWORD, "Repeat the password": PASSWORD };
   await submitForm(page, login, "Continue");
   await submitForm(page, { "Firm's name": name }, "Continue");
-  await page.getByRole("heading", { name: "Recovery phrase" }).waitFor();
-  const words = await page.getByRole("listitem").allTextContents();
-  await submitForm(page, {}, "I have written them down");
-  const labels = await page.locator("label").allTextContents();
-  const answers = Object.fromEntries(labels.map((label) => [label, words[Number(label.slice(5)) - 1]]));
-  await submitForm(page, answers, "Confirm");
+  await confirmPhrase(page);
 }
 
-test("takes an invited firm from a hosted firm's link to its own origin and a trustline", async (context) => {
+/** @param {import("node:test").TestContext} context Returns a tab at the set-up link of a mill on a new host. */
+async function startHost(context) {
   const directory = mkdtempSync(join(tmpdir(), "sinbrook-"));
   const hostArguments = ["host", "--host-directory", directory, "--json"];
   /** @param {string[]} words */
@@ -67,6 +63,56 @@ test("takes an invited firm from a hosted firm's link to its own origin and a tr
 
   const page = await tabs.newPage();
   await page.goto(mill.setup_link);
+  return { directory, runCommand, mill, page };
+}
+
+test("reminds an owner who has left the set-up of the recovery phrase", async (context) => {
+  const { page } = await startHost(context);
+  await submitForm(
+    page,
+    { "Login name": "Anna", "New password": PASSWORD, "Repeat the password": PASSWORD },
+    "Continue",
+  );
+  await page.getByRole("heading", { name: "Your firm" }).waitFor();
+  await submitForm(page, {}, "Sign out");
+  await submitForm(page, { "Login name": "Anna", Password: PASSWORD }, "Sign in");
+  await submitForm(page, {}, "Write it down now");
+  await confirmPhrase(page);
+  await page.getByRole("button", { name: "Replace key" }).waitFor();
+  assert.equal(await page.getByRole("button", { name: "Write it down now" }).count(), 0);
+});
+
+test("gives a hosted owner a password and the phrase for a new key, also after a lost response", async (context) => {
+  const { runCommand, mill, page } = await startHost(context);
+  await setUpFirm(page, "Mill");
+  await page.goto(`${mill.url}/#/trustlines`);
+  for (const isResponseLost of [false, true]) {
+    const password = `${PASSWORD} ${isResponseLost}`;
+    if (isResponseLost) {
+      await page.evaluate(() => {
+        const sendRequest = fetch;
+        window.fetch = async (url, options) => {
+          const response = await sendRequest(url, options);
+          return String(url).includes("/key/replace") ? Promise.reject(new TypeError()) : response;
+        };
+      });
+    }
+    await submitForm(page, {}, "Replace key");
+    await submitForm(page, { "New password": password, "Repeat the password": password }, "Replace");
+    if (isResponseLost) {
+      await submitForm(page, { "Login name": "Anna", Password: password }, "Sign in");
+      await submitForm(page, {}, "Write it down now");
+    }
+    const words = await confirmPhrase(page);
+    const { recovery_phrase } = runCommand("recovery-phrase", "--json", "--data-directory", mill.data_directory);
+    assert.equal(words.join(" "), recovery_phrase);
+    const config = readFileSync(join(mill.data_directory, "config.toml"), "utf8");
+    assert.ok(!config.includes(await page.evaluate(() => String(sessionStorage.getItem("token")))));
+  }
+});
+
+test("takes an invited firm from a hosted firm's link to its own origin and a trustline", async (context) => {
+  const { directory, runCommand, mill, page } = await startHost(context);
   await setUpFirm(page, "Mill AG");
   const millStorage = await page.evaluate(() => Object.values({ ...localStorage, ...sessionStorage }));
   const { invitation } = runCommand("invite", "--granted-limit=500", "--json", "--data-directory", mill.data_directory);

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { startFirm, startPair } from "./firm.js";
+import { confirmPhrase, startFirm, startPair } from "./firm.js";
 
 const LIMITS = { "They may owe you": "100", "You may owe them": "0" };
 
@@ -24,7 +24,7 @@ test("calls the key of an invitation the first key, which the inviter can compar
   await mill.openSection("Trustlines");
   await mill.clickButton("Replace key");
   await mill.submitDialog({}, "Replace");
-  await mill.clickButton("Done");
+  await confirmPhrase(mill.page);
   await mill.getCard("Your key").getByText("Give this key").waitFor();
   await sendInvitation(mill, {});
   await bakery.pasteInvitation(

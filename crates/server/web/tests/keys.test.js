@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { startPair } from "./firm.js";
+import { confirmPhrase, startPair } from "./firm.js";
 
 test("blocks a key, replaces it, and continues the trustline once the new one is approved", async () => {
   const { mill, bakery, id } = await startPair();
@@ -16,8 +16,7 @@ test("blocks a key, replaces it, and continues the trustline once the new one is
   await bakery.openSection("Trustlines");
   await bakery.clickButton("Replace key");
   await bakery.submitDialog({}, "Replace");
-  await bakery.waitForText("dialog code", /^(\w+ ){23}\w+$/);
-  await bakery.clickButton("Done");
+  assert.equal((await confirmPhrase(bakery.page)).length, 24);
   await bakery.getCard("Your key").getByText("Give this key").waitFor();
   const key = await bakery.getCard("Your key").locator("code").innerText();
 

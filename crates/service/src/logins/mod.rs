@@ -10,6 +10,7 @@ use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 
 pub use management::{IssuedLogin, LoginItem, LoginRequest, LoginState, create_owner_link};
 pub use passwords::{HashLimiter, PasswordChange, Session, SetupRequest, SignInRequest};
+use sinbrook_engine::transport::DisconnectionCause;
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::{Digest, Node, PublicKey, Signer, Time};
 use sinbrook_store::local_settings::{Credential, LocalSettings, Login, Role, Verifier};
@@ -94,7 +95,9 @@ impl Service {
 
     /// Returns the caller that has the bearer `token`, unless the node may have lost its revocation.
     pub async fn authenticate_token(&self, token: &str) -> Result<Caller, ServiceError> {
-        let caller = self.find_caller(token).ok_or_else(build_token_error)?;
+        let Some(caller) = self.find_caller(token) else {
+            return self.check_recovered_logins().await.and(Err(build_token_error()));
+        };
         let Some(credential) = &caller.credential else { return Ok(caller) };
         self.check_restore(credential.issued_at).await?;
         self.find_caller(token).ok_or_else(build_token_error)
@@ -103,6 +106,39 @@ impl Service {
     /// Ends the session of `caller`, if it has one.
     pub fn sign_out(&self, caller: &Caller) {
         caller.session_id.inspect(|id| lock_mutex(&SESSIONS).remove_session(*id));
+    }
+
+    /// Fails if a token or a name that the node does not know may be in the record that it waits for.
+    async fn check_recovered_logins(&self) -> Result<(), ServiceError> {
+        let is_waiting = |node: &Node| {
+            let status = node.is_restored().then(|| node.get_recovery_status());
+            status.is_some_and(|status| status.is_waiting && !status.holders.is_empty())
+        };
+        let message = "the node has lost data, and knows its earlier logins only once a partner has returned its record; \
+                       until then only the recovery phrase and the tokens in config.toml work";
+        match self.engine.read_uncommitted(is_waiting).await {
+            true => Err(ServiceError::new(ErrorCode::CatchingUp, message)),
+            false => Ok(()),
+        }
+    }
+
+    /// Fails if the node is restored and its partners refuse its key, so that the phrase of that key may be a thief's.
+    async fn check_key_accepted(&self) -> Result<(), ServiceError> {
+        self.wait_for_first_handshake().await;
+        let peers = self.endpoint.peers.clone();
+        let is_refused = move |node: &Node| {
+            let iter_views = || node.iter_links().map(|link| node.get_trustline(link));
+            let mut statuses = iter_views().map(|view| peers.get_connection(view.record.peer_key));
+            node.is_restored()
+                && !iter_views().any(|view| view.has_caught_up)
+                && statuses.any(|status| status.cause == Some(DisconnectionCause::KeyRefused))
+        };
+        let message = "the node was restored, and its partners refuse the key of this recovery phrase; its operator can \
+                       make a link with `sinbrook login reset`";
+        match self.engine.read_uncommitted(is_refused).await {
+            true => Err(ServiceError::new(ErrorCode::Unauthorized, message)),
+            false => Ok(()),
+        }
     }
 
     /// Fails if the node has lost data since `issued_at`, and no holder has returned it yet. The settings may change

@@ -176,6 +176,7 @@ impl Service {
         };
         let is_match = self.authenticator.passwords.verify_password(&request.password, hash, counters).await?;
         let Some((login, credential)) = login.filter(|_| is_match) else {
+            self.check_recovered_logins().await?;
             tracing::warn!(%address, login = login.map(|(login, _)| &login.name), "a sign-in has failed");
             return Err(ServiceError::new(ErrorCode::Unauthorized, "the name or the password is wrong"));
         };
@@ -195,6 +196,7 @@ impl Service {
                     let message = "the recovery phrase is not that of this firm's current key";
                     return Err(ServiceError::new(ErrorCode::Unauthorized, message));
                 }
+                self.check_key_accepted().await?;
                 None
             }
             _ => return Err(ServiceError::invalid("give either setup_token or recovery_phrase")),

@@ -409,6 +409,8 @@ fn firm_needs_its_phrase_after_its_creation_and_after_each_move() {
         let mut node = TestNode::create("Mill");
         fs::remove_dir_all(&node.data_directory).unwrap();
         node.phrase = host.phrase.clone();
+        assert!(node.run_failing(&["restore", path.to_str().unwrap()]).contains("was restored before"));
+        fs::remove_file(path.with_added_extension("restored")).unwrap();
         let mut command = node.build_command(&["restore", path.to_str().unwrap(), "--json"]);
         is_output_closed.then(|| command.stdout(std::io::pipe().unwrap().1));
         let output = command.output().unwrap();

@@ -287,3 +287,51 @@ fn owner_signs_in_with_its_next_password_after_a_lost_response_to_a_key_replacem
     assert_eq!(owner.get::<Value>("/v1/recovery", &[]).unwrap()["needs_phrase"], true);
     assert!(!owner.get::<Value>("/v1/audit", &[]).unwrap().to_string().contains("wheat"));
 }
+
+#[test]
+fn restored_directory_writes_no_export_and_takes_no_unknown_token_for_a_revoked_one() {
+    let mut firms = Firms::launch();
+    let backup = write_backup(&firms.mill);
+    let later = add_owner_token(&firms.mill, "later");
+    firms.restore_without_holder(&backup);
+    assert_eq!(get_error(later.get::<Value>("/v1/access", &[])).0, 503);
+    firms.mill.stop(Signal::TERM);
+    assert!(firms.mill.run_failing(&["backup", "--move", &format!("{backup}.export")]).contains("cannot move yet"));
+    assert!(firms.mill.data_directory.join("holders.json").exists());
+}
+
+#[test]
+fn init_beside_a_ledger_keeps_the_settings_that_it_has_no_option_for() {
+    let mut node = TestNode::create("Mill");
+    (node.config.clearing, node.config.recovery_holder_count) = (false, Some(1));
+    node.save_config_and_start();
+    node.stop(Signal::TERM);
+    fs::remove_file(node.data_directory.join("config.toml")).unwrap();
+    let address = node.config.api_address.to_string();
+    let arguments = ["init", "--name", "Mill AG", "--currency", "EUR", "--no-listen", "--api-address", &address];
+    assert!(node.build_command(&arguments).output().unwrap().status.success());
+    node.start();
+    let config = Config::load(&node.data_directory).unwrap();
+    assert_eq!((&*config.name, config.listen_address), ("Mill AG", None));
+    assert_eq!((config.clearing, config.recovery_holder_count), (false, Some(1)));
+}
+
+#[test]
+fn no_inverted_bit_in_the_copy_of_the_decisions_changes_a_setting() {
+    let mut firms = Firms::launch();
+    firms.mill.run_json(&["write-off", "Customer"]);
+    firms.mill.run_json(&["write-off", "Customer", "--undo"]);
+    firms.mill.stop(Signal::TERM);
+    let (directory, path) = (&firms.mill.data_directory, firms.mill.data_directory.join("decisions.jsonl"));
+    let (expected, bytes) = (LocalSettings::load(directory).unwrap(), fs::read(&path).unwrap());
+    // The lines are independent, so one file tests every bit.
+    let line = bytes.split_inclusive(|&byte| byte == b'\n').next().unwrap();
+    let invert_bit = |index: usize| {
+        let mut line = line.to_vec();
+        line[index / 8] ^= 1 << (index % 8);
+        line
+    };
+    fs::write(&path, Vec::from_iter((0..8 * line.len()).flat_map(invert_bit))).unwrap();
+    drop(sinbrook_store::database::Store::open(directory).unwrap());
+    assert_eq!(LocalSettings::load(directory).unwrap(), expected);
+}

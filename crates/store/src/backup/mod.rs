@@ -15,7 +15,7 @@ use tempfile::{NamedTempFile, TempDir};
 
 use crate::DirectoryError;
 use crate::config::{CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME};
-use crate::database::{self, LEDGER_FILE_NAME, StoreError};
+use crate::database::{self, LEDGER_FILE_NAME, Reader, StoreError};
 use crate::local_settings::LocalSettings;
 use crate::phrase::RecoveryPhrase;
 use crate::transfer_archive::{TRANSFERS_FILE_NAME, back_up_transfers};
@@ -74,6 +74,9 @@ fn complete_backup(
     if export_lock.is_some() {
         // An export claims that its ledger lacks nothing.
         crate::duplicate_marker::check_duplicate_marker(data_directory)?;
+        if Reader::open(data_directory).is_ok_and(|reader| reader.is_restored().unwrap_or(true)) {
+            return Err(DirectoryError::Restored);
+        }
     }
     let own_phrase = write_backup(data_directory, &file, &encryption)?;
     let phrase = if let Encryption::WithPhrase(phrase) = &encryption { phrase } else { &own_phrase };

@@ -16,8 +16,9 @@ use sinbrook_protocol::storage::{Record, SETTING_PREFIX, Write, get_prefix_end};
 use super::StoreError;
 use super::schema::decode_record_row;
 use super::transaction::apply_writes;
+use crate::local_settings::LocalSettings;
 
-/// Each line is one [`Record`] in JSON.
+/// Each line is one [`Record`] in JSON, a tab and the CRC-32 of that JSON. Release 0.5.0 wrote only the JSON.
 const FILE_NAME: &str = "decisions.jsonl";
 const SECTIONS: [&str; 8] = [
     PEER_KEY_SECTION,
@@ -52,7 +53,8 @@ fn format_lines(connection: &Connection, prefixes: &[String]) -> Result<String, 
     for prefix in prefixes {
         for record in statement.query_and_then([prefix, &get_prefix_end(prefix)], decode_record_row)? {
             if let Some(record) = Some(record?).filter(is_decision) {
-                text += &(serde_json::to_string(&record).expect("a record has no map") + "\n");
+                let json = serde_json::to_string(&record).expect("a record has no map");
+                text += &format!("{json}\t{}\n", crc32fast::hash(json.as_bytes()));
             }
         }
     }
@@ -66,10 +68,21 @@ fn read_copy(data_directory: &Path) -> io::Result<Vec<u8>> {
     }
 }
 
+/// Returns the record of `line`, unless that is damaged.
+fn parse_line(line: &[u8]) -> Option<Record> {
+    let line = str::from_utf8(line).ok()?;
+    match line.split_once('\t') {
+        Some((json, checksum)) => {
+            serde_json::from_str(json).ok().filter(|_| checksum.parse() == Ok(crc32fast::hash(json.as_bytes())))
+        }
+        None => serde_json::from_str(line).ok().filter(LocalSettings::is_readable),
+    }
+}
+
 /// Merges the copy in `data_directory` into the ledger of `connection`.
 pub(super) fn merge_copy(connection: &Connection, data_directory: &Path) -> Result<(), StoreError> {
     let bytes = read_copy(data_directory)?;
-    let records = bytes.split(|byte| *byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok());
+    let records = bytes.split(|byte| *byte == b'\n').filter_map(parse_line);
     apply_writes(connection, records.filter(is_decision).map(|record| Write::MergeRecord(record.into())))
 }
 

@@ -30,13 +30,23 @@ fn read_copy(data_directory: &Path) -> Option<Locator> {
     serde_json::from_slice(&fs::read(data_directory.join(FILE_NAME)).ok()?).ok()
 }
 
+fn read_locator(connection: &Connection) -> Result<Option<Locator>, StoreError> {
+    let mut statement = connection.prepare("SELECT value FROM records WHERE key = ?")?;
+    statement.query_and_then([LOCATOR_KEY], |row| decode_record(row, 0))?.next().transpose()
+}
+
+/// Writes the copy in `data_directory` if it is absent, damaged, or older than the locator of `connection`.
+pub(super) fn repair_copy(connection: &Connection, data_directory: &Path) -> Result<(), StoreError> {
+    let is_later = |own: &Locator| read_copy(data_directory).is_none_or(|copy| copy.changed_at < own.changed_at);
+    read_locator(connection)?.filter(is_later).inspect(|locator| write_copy(data_directory, locator));
+    Ok(())
+}
+
 /// Seeds the ledger of `connection` with the copy in `data_directory`, if that is later than its own locator, which
 /// shows that the ledger is lost or old.
 pub(super) fn import_copy(connection: &Connection, data_directory: &Path) -> Result<(), StoreError> {
     let Some(copy) = read_copy(data_directory) else { return Ok(()) };
-    let mut statement = connection.prepare("SELECT value FROM records WHERE key = ?")?;
-    let own = statement.query_and_then([LOCATOR_KEY], |row| decode_record::<Locator>(row, 0))?.next().transpose()?;
-    if own.is_none_or(|own| own.changed_at < copy.changed_at) {
+    if read_locator(connection)?.is_none_or(|own| own.changed_at < copy.changed_at) {
         apply_writes(connection, list_seed_writes(copy))
     } else {
         Ok(())
@@ -49,9 +59,13 @@ pub(super) fn update_copy(data_directory: &Path, record: &Record) {
         return;
     };
     if read_copy(data_directory).as_ref() != Some(&locator) {
-        let text = serde_json::to_string(&locator).expect("a locator has no map");
-        if let Err(error) = write_private_file(data_directory, FILE_NAME, &text) {
-            tracing::warn!("cannot copy the addresses of the holders: {error}");
-        }
+        write_copy(data_directory, &locator);
+    }
+}
+
+fn write_copy(data_directory: &Path, locator: &Locator) {
+    let text = serde_json::to_string(locator).expect("a locator has no map");
+    if let Err(error) = write_private_file(data_directory, FILE_NAME, &text) {
+        tracing::warn!("cannot copy the addresses of the holders: {error}");
     }
 }

@@ -80,6 +80,7 @@ impl Store {
         let format_version = schema::read_format(&connection, &path)?;
         let salt = recover_database(&connection, format_version, &read_log(data_directory)?, Some(data_directory))?;
         decisions::compact_copy(&connection, data_directory)?;
+        locator::repair_copy(&connection, data_directory)?;
         if format_version == CHECKSUM_FORMAT {
             connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
         } else if format_version < CHECKSUM_FORMAT {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use serde_json::{Map, Value};
-use sinbrook_protocol::storage::format_setting_key;
+use sinbrook_protocol::storage::{Record, format_setting_key};
 
 use super::LocalSettings;
 use crate::database::{Reader, StoreError};
@@ -88,9 +88,19 @@ impl LocalSettings {
 
     /// Reads the local settings of the ledger that `reader` has open.
     pub fn read(reader: &Reader) -> Result<Self, StoreError> {
+        Self::parse_rows(reader.read_settings(SECTION)?)
+    }
+
+    /// Returns false if `record` would make [`Self::read`] fail.
+    pub(crate) fn is_readable(record: &Record) -> bool {
+        let key = record.key.strip_prefix(&format_setting_key(SECTION, "")).map(String::from);
+        Self::parse_rows(key.zip(record.value.clone())).is_ok()
+    }
+
+    fn parse_rows(rows: impl IntoIterator<Item = (String, Vec<u8>)>) -> Result<Self, StoreError> {
         let describe_error = |error: serde_json::Error| StoreError::Corrupt(format!("a setting is malformed: {error}"));
         let mut fields = Map::new();
-        for (key, bytes) in reader.read_settings(SECTION)? {
+        for (key, bytes) in rows {
             let value = serde_json::from_slice(&bytes).map_err(describe_error)?;
             match key.split_once('/') {
                 Some((name, key)) => fields.entry(name).or_insert_with(|| Map::new().into())[key] = value,

@@ -143,6 +143,12 @@ impl Node {
             let prefix = format_setting_key(PEER_KEY_SECTION, "");
             settings = self.effects.archive.read_records(&prefix, &get_prefix_end(&prefix), MAX_LOCATOR_BLOCKS);
         }
+        // Holders without an open port reach a new address only through this firm's relays.
+        let relay_keys = self.find_value::<Vec<crate::PublicKey>>(crate::recovery::RELAYS_KEY).unwrap_or_default();
+        let relay_keys = relay_keys.iter().filter(|&key| !views.iter().any(|view| view.record.peer_key == *key));
+        settings.extend(
+            relay_keys.filter_map(|key| self.find_record(&format_setting_key(ADDRESS_SECTION, &key.to_string()))),
+        );
         // A firm that has never had a holder sends no locator. Its local copy then names the partners to dial.
         if self.recovery.locator.changed_at == Time::default() {
             let prefix = format_setting_key(ADDRESS_SECTION, "");

@@ -1,11 +1,11 @@
 // Dialogs for a stolen key.
 
-import { recordKeyReplacement, sendJson, sendRequest, setToken } from "../api.js";
+import { getAccess, recordKeyReplacement, sendJson, sendRequest, setToken, startSession, waitUntil } from "../api.js";
 import { createOwnerFormButton } from "../components/form.js";
 import { sendWithQuestion } from "../components/question.js";
 import { showToast } from "../components/toast.js";
 import { formatFirm } from "../format.js";
-import { showPhrase } from "../views/recovery.js";
+import { checkRepetition, NEW_PASSWORD_FIELDS } from "../views/sign-in.js";
 
 /** @import { NewKey, OwnKeys, Trustline } from "#api" */
 
@@ -52,16 +52,23 @@ export function createApproveKeyButton(trustline) {
 
 /** @param {OwnKeys} keys */
 export function createReplaceKeyButton({ signing_key }) {
+  const { name, is_session } = getAccess();
   const content = {
     title: "Replace your key?",
-    note: "For a key or backup that may be stolen. Every trustline stops until the other firm has approved your new key. Your API tokens change too, every login needs a reset, and unused invitations are revoked. You cannot undo it. Make a new backup afterwards.",
+    note: "For a key or backup that may be stolen. Every trustline stops until the other firm has approved your new key. You get a new recovery phrase, and the one on your paper stops working. Your API tokens change too, every other login needs a reset, and unused invitations are revoked. You cannot undo it. Make a new backup afterwards.",
+    fields: is_session ? NEW_PASSWORD_FIELDS : [],
     submitLabel: "Replace",
   };
-  return createOwnerFormButton("Replace key", content, async () => {
+  return createOwnerFormButton("Replace key", content, async (values) => {
+    const { password } = checkRepetition(values);
     recordKeyReplacement();
     /** @type {NewKey} */
-    const { api_token, recovery_phrase } = await sendJson("POST", "/v1/key/replace", { replaced_key: signing_key });
-    setToken(api_token);
-    showPhrase(recovery_phrase);
+    const { api_token } = await sendJson("POST", "/v1/key/replace", { replaced_key: signing_key, password });
+    setToken(is_session ? null : api_token);
+    await waitUntil(async () => {
+      if (is_session) startSession(await sendJson("POST", "/v1/session", { name, password }));
+      return (await sendRequest("GET", "/v1/access")).ok;
+    });
+    location.assign("#/phrase");
   });
 }

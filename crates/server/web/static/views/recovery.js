@@ -15,7 +15,7 @@ const STATE_NOTES = {
 };
 
 /** @param {string} phrase */
-export function showPhrase(phrase) {
+function showPhrase(phrase) {
   openInfoDialog("Your recovery phrase", [
     createNote(
       "Write it on paper, and keep it away from this computer. A new computer needs it to recover from a partner or a backup, and it resets your password. Whoever has it can act as your firm.",

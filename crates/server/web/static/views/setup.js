@@ -3,7 +3,15 @@
 import { createAcceptButton, createInviteButton, openPendingInvitation } from "../actions/invitations.js";
 import { getJson, MAX_PAGE_SIZE, sendJson, waitUntil } from "../api.js";
 import { createForm } from "../components/form.js";
-import { createBox, createButton, createElement, createErrorMessage, createNarrowCard, createNote } from "../dom.js";
+import {
+  createBox,
+  createButton,
+  createCard,
+  createElement,
+  createErrorMessage,
+  createNarrowCard,
+  createNote,
+} from "../dom.js";
 import { setCurrency } from "../format.js";
 
 /** @import { FirmProfile, Phrase } from "#api" */
@@ -39,38 +47,43 @@ export async function saveProfile(values) {
 async function showProfileStep(showCard) {
   const form = createForm(listProfileFields(await getJson("/v1/profile")), "Continue", async (values) => {
     await saveProfile(values);
-    /** @type {Phrase} */
-    const { recovery_phrase } = await sendJson("POST", "/v1/recovery/phrase", {});
-    showPhraseStep(showCard, recovery_phrase.split(" "));
+    await showPhraseSteps(showCard, "2 of 3: ", () => showTrustlineStep(showCard));
   });
   showCard(createNarrowCard("1 of 3: Your firm", form));
 }
 
-/** @type {(showCard: ShowCard, words: string[]) => void} */
-function showPhraseStep(showCard, words) {
-  const note =
-    "Write these words on paper, in this order. They bring back your firm's data and your password if those are lost. Whoever has them can act as your firm.";
-  const list = createElement("ol", { class: "phrase" }, ...words.map((word) => createElement("li", {}, word)));
-  const button = createButton("I have written them down", () => showConfirmationStep(showCard, words), "primary");
-  showCard(createNarrowCard("2 of 3: Recovery phrase", createNote(note), list, createBox("buttons", button)));
-}
-
-/** @type {(showCard: ShowCard, words: string[]) => void} */
-function showConfirmationStep(showCard, words) {
-  const partLength = words.length / CONFIRMED_WORD_COUNT;
-  const indexes = Array.from({ length: CONFIRMED_WORD_COUNT }, (_, part) =>
-    Math.floor((part + Math.random()) * partLength),
-  );
-  /** @type {Field[]} */
-  const fields = indexes.map((index) => ({ name: `word_${index}`, label: `Word ${index + 1}`, type: "word" }));
-  const checkWords = async (/** @type {Values} */ values) => {
-    const wrongIndex = indexes.find((index) => values[`word_${index}`]?.toLowerCase() !== words[index]);
-    if (wrongIndex !== undefined) throw new Error(`Word ${wrongIndex + 1} is wrong. Check your paper.`);
-    showTrustlineStep(showCard);
+/**
+ * Shows the phrase, and calls `finish` once the owner has entered some of its words.
+ * @type {(showCard: ShowCard, titlePrefix: string, finish: () => void) => Promise<void>}
+ */
+async function showPhraseSteps(showCard, titlePrefix, finish) {
+  /** @type {Phrase} */
+  const { recovery_phrase } = await sendJson("POST", "/v1/recovery/phrase", {});
+  const words = recovery_phrase.split(" ");
+  const showWords = () => {
+    const note =
+      "Write these words on paper, in this order. They replace any earlier ones, and bring back your firm's data and your password if those are lost. Whoever has them can act as your firm.";
+    const list = createElement("ol", { class: "phrase" }, ...words.map((word) => createElement("li", {}, word)));
+    const button = createButton("I have written them down", showConfirmation, "primary");
+    showCard(createNarrowCard(`${titlePrefix}Recovery phrase`, createNote(note), list, createBox("buttons", button)));
   };
-  const backButton = createButton("Show the words", () => showPhraseStep(showCard, words));
-  const form = createForm(fields, "Confirm", checkWords, backButton);
-  showCard(createNarrowCard("2 of 3: Confirm the phrase", createNote("Enter these words from your paper."), form));
+  const showConfirmation = () => {
+    const partLength = words.length / CONFIRMED_WORD_COUNT;
+    const indexes = Array.from({ length: CONFIRMED_WORD_COUNT }, (_, part) =>
+      Math.floor((part + Math.random()) * partLength),
+    );
+    /** @type {Field[]} */
+    const fields = indexes.map((index) => ({ name: `word_${index}`, label: `Word ${index + 1}`, type: "word" }));
+    const checkWords = async (/** @type {Values} */ values) => {
+      const wrongIndex = indexes.find((index) => values[`word_${index}`]?.toLowerCase() !== words[index]);
+      if (wrongIndex !== undefined) throw new Error(`Word ${wrongIndex + 1} is wrong. Check your paper.`);
+      finish();
+    };
+    const form = createForm(fields, "Confirm", checkWords, createButton("Show the words", showWords));
+    const note = createNote("Enter these words from your paper.");
+    showCard(createNarrowCard(`${titlePrefix}Confirm the phrase`, note, form));
+  };
+  showWords();
 }
 
 /** @param {ShowCard} showCard */
@@ -95,15 +108,34 @@ async function addFirstOwner() {
   return link_fragment;
 }
 
-export function createSetupView() {
+/** @param {(showCard: ShowCard) => Promise<void>} showFirstStep */
+function createSteps(showFirstStep) {
   const box = createBox("steps");
   /** @type {ShowCard} */
   const showCard = (card) => {
     box.replaceChildren(card);
     scrollTo(0, 0);
   };
-  addFirstOwner()
-    .then((link) => (link ? location.replace(link) : showProfileStep(showCard)))
-    .catch((error) => showCard(createErrorMessage(error)));
+  showFirstStep(showCard).catch((error) => showCard(createErrorMessage(error)));
   return [box];
+}
+
+export function createSetupView() {
+  return createSteps(async (showCard) => {
+    const link = await addFirstOwner();
+    return link ? location.replace(link) : showProfileStep(showCard);
+  });
+}
+
+/** Returns the steps for the phrase of a new key, or for one that nobody has seen. */
+export function createPhraseView() {
+  return createSteps((showCard) => showPhraseSteps(showCard, "", () => location.replace("#/trustlines")));
+}
+
+export function createPhraseReminder() {
+  const button = createButton("Write it down now", () => location.assign("#/phrase"), "primary");
+  const note = createNote(
+    "Nobody has seen your firm's current phrase. Without it, a lost disk or password can lose the firm.",
+  );
+  return createCard("Your recovery phrase", note, createBox("buttons", button));
 }
