@@ -1,4 +1,3 @@
-# Expected failure: bug 10802
 """The five steps of "Start safely" in docs/bookkeeping.md lose the answer `--collected-customers Bakery` of step 3: step 5 switches set-offs on
 without a warning, and an invoice of 900.00 that is collected by direct debit is set off. The control leaves that trustline out of step 5."""
 

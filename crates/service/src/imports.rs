@@ -8,9 +8,10 @@ use sinbrook_engine::event_loop::authors::keep_author;
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_formats::import::{ConfirmedLayouts, FormatOptions, ParsedFile, RowError};
 use sinbrook_platform::memory::{map_large_blocks, release_free_pages};
+use sinbrook_protocol::TrustlineId;
 use sinbrook_protocol::ledger::DocumentState;
 use sinbrook_reconciliation::import::{
-    DocumentResult, ImportContext, ImportOptions, ImportReport, PlannedDocuments, plan_import,
+    DocumentResult, ImportContext, ImportOptions, ImportReport, PlannedDocuments, is_named_as_collected, plan_import,
 };
 use sinbrook_reports::exports::BookedExports;
 use sinbrook_store::database::Reader;
@@ -104,6 +105,20 @@ impl Service {
             service.run_file_task(move || plan.into_reports(&results)).await
         };
         tokio::spawn(keep_author(post_plan)).await.map_err(ServiceError::internal)?
+    }
+
+    /// Fails if the latest answer to `collected_customers` has named the peer of trustline `id`.
+    pub(crate) async fn check_not_collected(&self, id: TrustlineId) -> Result<(), ServiceError> {
+        let Some(account) = self.read_selected_accounts(Some([id].into())).await.pop() else { return Ok(()) };
+        self.read_ledger(move |ledger| match is_named_as_collected(&account, ledger, read_wall_clock()) {
+            Ok(true) => Err(ServiceError::invalid(format!(
+                "the invoices of {:?} are factored or collected by direct debit, so set-offs stay off; if that has ended, \
+                 first import a file with the option collected-customers that leaves it out",
+                account.peer_name
+            ))),
+            result => result.map(drop).map_err(ServiceError::internal),
+        })
+        .await
     }
 
     /// Submits `documents`, and returns their results. A trustline gets its attestation only if no earlier one is refused.

@@ -118,6 +118,9 @@ impl Service {
         change: TrustlineSetOffChange,
     ) -> Result<Receipt, ServiceError> {
         let TrustlineSetOffChange { enabled, after_due_date, delay_hours, corrections, payment_run } = change;
+        if enabled == Some(true) {
+            self.check_not_collected(id).await?;
+        }
         let own_settings = [corrections.map(Setting::Corrections), payment_run.map(Setting::PaymentRun)];
         let settings = SetOffChange { enabled, after_due_date, delay_hours }.list_settings();
         self.submit_change(id, move |_, _| build_amendment(settings.into_iter().chain(own_settings))).await

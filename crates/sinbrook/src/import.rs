@@ -2,7 +2,7 @@
 
 mod questions;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
 use std::io::{self, IsTerminal, Read, Write};
 use std::path::{Path, PathBuf};
@@ -14,9 +14,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use sinbrook_client::api::{Batch, Status};
 use sinbrook_client::{Client, ClientError};
+use sinbrook_formats::import::item::{Closure, ItemStatus};
 use sinbrook_formats::import::{
     ColumnLayout, FileSide, FormatOptions, ImportError, MAX_DOCUMENT_COUNT, MAX_FILE_BYTES, parse_file,
 };
+use sinbrook_formats::numbers::get_number_key;
 
 use crate::connection::ConnectionArguments;
 use crate::listing::{borrow_query, build_query, print_table};
@@ -96,6 +98,18 @@ pub struct Arguments {
     #[command(flatten)]
     #[serde(flatten)]
     input: FileArguments,
+}
+
+/// A file, with what decides its request.
+#[derive(Default)]
+struct InputFile {
+    bytes: Vec<u8>,
+    document_count: usize,
+    is_table: bool,
+    /// It is an e-invoice that excludes or corrects an invoice.
+    is_restricting: bool,
+    /// Those of the documents of an e-invoice.
+    number_keys: Vec<String>,
 }
 
 /// Files that are sent as one request.
@@ -179,24 +193,50 @@ pub(crate) fn read_node_format(client: &Client) -> anyhow::Result<FormatOptions>
 
 /// Divides the files among requests. Several files are read here first, so that a bad one stops all and is named.
 fn build_uploads(arguments: &Arguments, side: Option<FileSide>, client: &Client) -> anyhow::Result<Vec<Upload>> {
-    let (input, mut uploads, mut upload) = (&arguments.input, Vec::new(), Upload::default());
-    let mut unconfirmed_error = None;
-    input.map_files(read_node_format(client)?, |bytes, format| {
-        let mut document_count = 1;
+    let (input, mut unconfirmed_error, mut closed_keys) = (&arguments.input, None, HashSet::new());
+    let mut files = input.map_files(read_node_format(client)?, |bytes, format| {
+        let mut file = InputFile { bytes: bytes.into(), document_count: 1, ..InputFile::default() };
         if input.files.len() > 1 {
-            let file = parse_file(bytes, &FormatOptions { side, ..format.clone() })?;
-            unconfirmed_error = unconfirmed_error.take().or(file.check_confirmed().err());
-            document_count = file.count_documents().max(1);
+            let parsed = parse_file(bytes, &FormatOptions { side, ..format.clone() })?;
+            unconfirmed_error = unconfirmed_error.take().or(parsed.check_confirmed().err());
+            (file.document_count, file.is_table) = (parsed.count_documents().max(1), !parsed.is_e_invoice());
+            for item in &parsed.items {
+                let (key, is_closed) = (get_number_key(&item.number), matches!(item.status, ItemStatus::Closed(..)));
+                if file.is_table {
+                    closed_keys.extend(is_closed.then_some(key));
+                } else {
+                    let is_corrected = matches!(item.status, ItemStatus::Closed(Closure::Corrected, _));
+                    file.is_restricting |= is_corrected || item.exclusion.is_some() || !item.payee.is_empty();
+                    file.number_keys.push(key);
+                }
+            }
         }
+        Ok(file)
+    })?;
+    let fits_request = |files: &[InputFile]| {
+        files.len() <= MAX_REQUEST_FILE_COUNT
+            && files.iter().map(|file| file.bytes.len()).sum::<usize>() <= MAX_FILE_BYTES
+            && files.iter().map(|file| file.document_count).sum::<usize>() <= MAX_DOCUMENT_COUNT
+    };
+    let is_split = !fits_request(&files);
+    if is_split {
+        // An invoice may be set off before the next request. So an e-invoice precedes the tables if it restricts its
+        // invoice, and joins them if they show that as closed.
+        let is_closed = |file: &InputFile| file.number_keys.iter().any(|key| closed_keys.contains(key));
+        files.sort_by_cached_key(|file| (!file.is_restricting, !file.is_table, !is_closed(file)));
+    }
+    let (mut uploads, mut upload, mut follows_restriction) = (Vec::new(), Upload::default(), false);
+    for InputFile { bytes, document_count, is_table, is_restricting, .. } in files {
         if upload.body.len() + bytes.len() > MAX_FILE_BYTES
             || upload.document_count + document_count > MAX_DOCUMENT_COUNT
             || upload.file_sizes.len() == MAX_REQUEST_FILE_COUNT
+            || (is_split && is_table && follows_restriction)
         {
             uploads.push(std::mem::take(&mut upload));
         }
-        upload.add_file(bytes, document_count);
-        Ok(())
-    })?;
+        upload.add_file(&bytes, document_count);
+        follows_restriction = is_restricting;
+    }
     ensure!(
         uploads.is_empty() || !arguments.complete,
         "--complete takes at most {MAX_REQUEST_FILE_COUNT} files with {MAX_FILE_BYTES} bytes and {MAX_DOCUMENT_COUNT} documents in all"

@@ -220,7 +220,8 @@ impl ImportItem {
         if self.amount == Amount::ZERO && self.status == ItemStatus::Open {
             self.status = ItemStatus::Closed(Closure::Paid, "nothing is left to pay".into());
         }
-        if let ItemStatus::Closed(..) = self.status {
+        self.is_overpaid &= !matches!(self.status, ItemStatus::Closed(Closure::Void, _));
+        if matches!(self.status, ItemStatus::Closed(..)) && !self.is_overpaid {
             // An open amount of zero says nothing about the total.
             let amount = std::mem::take(&mut self.amount);
             self.total = self.total.or((amount != Amount::ZERO || !self.has_open_amount).then_some(amount));

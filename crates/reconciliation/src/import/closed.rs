@@ -2,26 +2,61 @@
 //!
 //! Without books an invoice and the credit that closes it arrive separately, so the trustline needs both or neither.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use jiff::ToSpan;
 use jiff::civil::Date;
 use sinbrook_formats::calendar::{to_civil_date, to_protocol_date};
+use sinbrook_formats::import::item::Closure;
 use sinbrook_formats::import::{FileSide, ImportItem, ItemKind};
-use sinbrook_formats::numbers::hash_text;
+use sinbrook_formats::numbers::{get_number_key, hash_text};
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{CreditOrigin, Document, DocumentBody, DocumentKind, PendingCredit, Source};
 
 use super::Row;
 use super::draft::AccountDraft;
+use super::identity::get_last_part;
 use super::lists::AccountRows;
 use super::report::{RowEffect, RowResult};
 use super::saved::SavedDocument;
+use crate::payments::CAP_PREFIX;
 
 /// Starts the number of the note that has the last day of a typed account's history.
 const OPENING_PREFIX: &str = "opening ";
 /// The terms of an invoice without a due date.
 const DEFAULT_TERM_DAYS: i32 = 30;
+
+/// Starts the number of the note that a correction has named an invoice before that was posted.
+const CORRECTION_PREFIX: &str = "corrected ";
+
+/// What earlier rows have shown as closed or reduced, and no invoice on the trustline records.
+#[derive(Default)]
+pub(super) struct ClosedRows {
+    /// By the last part of the number key: the key, the date and the reason of each skipped row of a list.
+    skipped_rows: HashMap<String, Vec<(String, Option<Date>, String)>>,
+    /// The numbers of the notes of corrections.
+    corrections: Option<HashSet<String>>,
+    /// The numbers of the caps since the last change of the source, without their days.
+    caps: Option<HashSet<String>>,
+    /// The hashes of the invoices whose caps have ended in a question that no payment has answered.
+    questioned_hashes: HashSet<String>,
+}
+
+impl ClosedRows {
+    /// Returns why a list has skipped the invoice `item`, perhaps without the prefix of its number.
+    pub fn find_reason(&self, item: &ImportItem) -> Option<&String> {
+        let key = get_number_key(&item.number);
+        let is_match = |(other, date, _): &&(String, Option<Date>, String)| match date.zip(item.issue_date) {
+            Some((date, own_date)) if date == own_date => other.ends_with(&key) || key.ends_with(other),
+            dates => *other == key && dates.is_none_or(|(date, own_date)| date.year() == own_date.year()),
+        };
+        self.skipped_rows.get(get_last_part(&key))?.iter().find(is_match).map(|(.., reason)| reason)
+    }
+}
+
+fn format_correction_number(item: &ImportItem) -> String {
+    format!("{CORRECTION_PREFIX}{}", hash_text(&get_number_key(&item.number)))
+}
 
 /// The payments and credit notes of one account.
 #[derive(Default)]
@@ -88,6 +123,54 @@ fn add_opening_note(draft: &mut AccountDraft, day: Date) {
 }
 
 impl AccountRows<'_> {
+    /// Skips the closed `row`, whose invoice the trustline lacks, and keeps an e-invoice from posting that as open.
+    pub fn add_closed_row(&mut self, draft: &mut AccountDraft, row: &Row, closure: Closure, reason: &str) -> RowResult {
+        let key = get_number_key(&row.item.number);
+        if closure == Closure::Corrected && !self.is_corrected(draft, row.item) {
+            let number = format_correction_number(row.item);
+            self.closed_rows.corrections.get_or_insert_default().insert(number.clone());
+            draft.require_document(Document { number, body: DocumentBody::Amend(Vec::new()) });
+        } else if !row.is_e_invoice() {
+            let rows = self.closed_rows.skipped_rows.entry(get_last_part(&key).into()).or_default();
+            rows.push((key, row.item.issue_date, reason.into()));
+        }
+        RowResult::from_closure(reason)
+    }
+
+    /// Returns whether a corrected invoice has named the new invoice `item`.
+    pub fn is_corrected(&mut self, draft: &AccountDraft, item: &ImportItem) -> bool {
+        let numbers = self.closed_rows.corrections.get_or_insert_with(|| {
+            let notes = draft.list_prefixed_numbers(draft.account.side, DocumentKind::Limit, CORRECTION_PREFIX);
+            notes.into_iter().map(|(number, _)| number).collect()
+        });
+        !numbers.is_empty() && numbers.contains(&format_correction_number(item))
+    }
+
+    /// Returns whether an earlier list has capped `saved` at `open`, and no posted day has questioned that.
+    ///
+    /// Such a row is no news. A posted day ends its cap without a question if booked set-offs or a payment without a
+    /// number explain it, and a new cap would keep the rest of the debt from being paid.
+    pub fn repeats_cap(&mut self, draft: &mut AccountDraft, saved: &SavedDocument, open: Amount) -> bool {
+        if self.source == Source::Books || self.side == FileSide::Payables || !draft.account.has_caught_up {
+            return false;
+        }
+        let (side, rows) = (draft.account.side, &mut self.closed_rows);
+        let caps = rows.caps.get_or_insert_with(|| {
+            for (number, _) in draft.list_prefixed_numbers(side, DocumentKind::PendingCredit, "reduction ") {
+                if draft.find_document(side, DocumentKind::Payment, &number).is_none() {
+                    rows.questioned_hashes.extend(number.split(' ').nth(1).map(String::from));
+                }
+            }
+            let source_sequence =
+                draft.list_prefixed_numbers(side, DocumentKind::Account, "source ").pop().map(|last| last.1);
+            let caps = draft.list_prefixed_numbers(side, DocumentKind::Account, CAP_PREFIX).into_iter();
+            let later_caps = caps.filter(|(_, sequence)| Some(*sequence) > source_sequence);
+            later_caps.filter_map(|(number, _)| Some(number.rsplit_once(' ')?.0.into())).collect()
+        });
+        let hash = hash_text(&saved.number);
+        caps.contains(&format!("{CAP_PREFIX}{hash} {open}")) && !rows.questioned_hashes.contains(&hash)
+    }
+
     /// Returns whether the source books all money from the date of the new `item` on.
     pub fn is_after_opening(&mut self, draft: &mut AccountDraft, item: &ImportItem) -> bool {
         let first_day = match (self.source, &mut self.opening_day) {

@@ -7,12 +7,13 @@ use std::collections::BTreeSet;
 
 use sinbrook_formats::import::item::ItemStatus;
 use sinbrook_formats::import::{FileSide, ImportError, ItemKind};
-use sinbrook_protocol::LinkId;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKey, DocumentKind, Setting, Side, TrustlineState};
+use sinbrook_protocol::{LinkId, Time};
+use sinbrook_reports::ReportError;
 
-use super::draft::AccountDraft;
+use super::draft::{AccountDraft, DraftReader};
 use super::{ImportPlan, Planner, Row};
-use crate::payments::AccountLog;
+use crate::payments::{AccountLog, AccountView, LogReader};
 
 /// The number of the change that switches set-offs off for a note. A log takes it once, so the owner's change stands.
 pub const NOTED_NUMBER: &str = "collection question";
@@ -42,6 +43,26 @@ pub(crate) fn is_collected(state: &TrustlineState, log: &mut dyn AccountLog, cre
             log.find_document(&DocumentKey { issuer: creditor, kind: DocumentKind::Limit, number })
         })
         .any(|record| record.document.get_settings().contains(&Setting::SetOffEnabled(true)))
+}
+
+/// Starts the number of the change by which an answer leaves a customer out.
+const UNCOLLECTED_PREFIX: &str = "not collected ";
+
+/// Returns whether the latest answer has named the peer of `draft`.
+fn is_named(draft: &mut AccountDraft) -> bool {
+    let find_last = |prefix| draft.list_prefixed_numbers(draft.account.side, DocumentKind::Limit, prefix).pop();
+    let [named, omitted] = [COLLECTED_PREFIX, UNCOLLECTED_PREFIX].map(|prefix| find_last(prefix).map(|last| last.1));
+    named > omitted && draft.is_collected()
+}
+
+/// Returns whether the latest answer has named the peer of `account`, so that its set-offs must stay off.
+pub fn is_named_as_collected(account: &AccountView, logs: &impl LogReader, now: Time) -> Result<bool, ReportError> {
+    let mut result = false;
+    logs.visit_draft(account, now, &mut |draft| {
+        draft.apply_queued_documents();
+        result = is_named(draft);
+    })?;
+    Ok(result)
 }
 
 /// Returns whether the last change of this firm's set-off term is the one for a note.
@@ -111,11 +132,14 @@ impl Planner<'_> {
             && self.options.collected_customers.is_none()
             && draft.list_prefixed_numbers(draft.account.side, DocumentKind::Limit, COLLECTED_PREFIX).is_empty();
         if is_collected || is_covered {
-            if !draft.is_collected() {
+            if !is_named(draft) {
                 set_term(draft, self.format_unique_number(COLLECTED_PREFIX.trim_end()), false);
             }
         } else if is_waiting && self.options.collected_customers.is_some() {
-            set_term(draft, self.format_unique_number("not collected"), true);
+            set_term(draft, self.format_unique_number(UNCOLLECTED_PREFIX.trim_end()), true);
+        } else if self.options.collected_customers.is_some() && is_named(draft) {
+            // The answer may only add other customers, so this just lets the owner switch set-offs on.
+            set_term(draft, self.format_unique_number(UNCOLLECTED_PREFIX.trim_end()), false);
         } else if is_waiting {
             plan.noted_count += 1;
         } else if is_enabled && !self.has_collection_answer() && rows.iter().any(is_noted) {

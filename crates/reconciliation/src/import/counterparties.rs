@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use sinbrook_formats::import::matching::is_same_firm;
-use sinbrook_formats::import::{ImportError, ImportItem, Layout, RowError};
+use sinbrook_formats::import::{FileSide, ImportError, ImportItem, Layout, RowError};
 use sinbrook_formats::table::{denotes_currency, fold_case, normalize_keyword};
 use sinbrook_protocol::LinkId;
 use sinbrook_protocol::currency::get_decimal_count;
@@ -32,26 +32,43 @@ impl Planner<'_> {
         }
         let find_link = |((name, aliases), indexes): ((&String, &[String]), Vec<usize>)| {
             let is_odoo = rows[indexes[0]].file.layout == Layout::Odoo;
+            // An export of set-offs gives a suffix to the vendor that is a customer too.
+            let vendor = name.strip_suffix(')').and_then(|text| text.rsplit_once(" (")).map(|(vendor, _)| vendor);
+            let vendor = vendor.filter(|_| rows[indexes[0]].side == FileSide::Payables);
             let link = self.counterparties.find_customer_link(name, aliases).or_else(|error| {
-                self.find_contact_link(name).filter(|_| is_odoo && error.code == "unknown_counterparty").ok_or(error)
+                let contact_link = self.find_contact_link(name).filter(|_| is_odoo);
+                let link = contact_link.or_else(|| self.counterparties.find_link(vendor?, &[]).ok());
+                link.filter(|_| error.code == "unknown_counterparty").ok_or(error)
             });
             (link, indexes)
         };
         let groups: Vec<_> = groups.into_iter().map(find_link).collect();
         // Customers and suppliers may have separate series of codes.
-        let mut codes = HashMap::<_, HashSet<_>>::new();
+        let (mut codes, mut names) = (HashMap::<_, HashSet<_>>::new(), HashMap::<_, HashSet<_>>::new());
         for (link, indexes) in &groups {
             let (Ok(link), row) = (link, &rows[indexes[0]]) else { continue };
             let own_code = self.get_account(*link).account_code.as_deref().map(fold_case);
             codes.entry((*link, row.side)).or_default().extend(find_row_code(row.item).into_iter().chain(own_code));
+            names.entry((*link, row.side)).or_default().extend(self.find_name_variant(*link, row.item));
         }
         let mut results = vec![Ok(LinkId(0)); rows.len()];
         for (mut result, indexes) in groups {
             let Row { item, side, .. } = rows[indexes[0]];
             let has_several_codes = |link| find_row_code(item).is_some() && codes[&(link, side)].len() > 1;
             if let Ok(link) = result
+                && let Some((name, code)) =
+                    self.find_name_variant(link, item).zip(self.get_account(link).account_code.as_ref())
+                && is_same_firm(code, &self.get_account(link).peer_name)
+                && !is_same_firm(code, name)
+                && !self.counterparties.has_code(&item.counterparty, &item.counterparty_aliases)
+            {
+                let message = format!("the trustline with this name has the account code {code:?}");
+                result = Err(RowError::new("unknown_counterparty", message));
+            }
+            if let Ok(link) = result
                 && !self.counterparties.has_code(&item.counterparty, &[])
-                && let Some(message) = self.find_conflict(link, item, has_several_codes(link))?
+                && let Some(message) = (self.find_conflict(link, item, has_several_codes(link))?)
+                    .or_else(|| self.find_namesake(link, item, &names[&(link, side)]))
                 && !self.has_known_invoice(link, indexes.iter().map(|index| rows[*index]).collect())?
             {
                 result = Err(RowError::new("ambiguous_counterparty", message));
@@ -65,6 +82,21 @@ impl Planner<'_> {
             }
         }
         Ok(results)
+    }
+
+    /// Returns the customer of `item` if it has the name of the peer of `link`, but not its legal form or its lack of one.
+    fn find_name_variant<'i>(&self, link: LinkId, item: &'i ImportItem) -> Option<&'i str> {
+        let (name, peer_name) = (item.counterparty.split(':').next()?, &self.get_account(link).peer_name);
+        (is_same_firm(name, peer_name) && normalize_keyword(name) != normalize_keyword(peer_name)).then_some(name)
+    }
+
+    /// Returns why `item` may not be of the peer of `link`: one of the other `names` that match it has another legal form.
+    fn find_namesake(&self, link: LinkId, item: &ImportItem, names: &HashSet<&str>) -> Option<String> {
+        let has_code = self.counterparties.has_code(&item.counterparty, &item.counterparty_aliases);
+        let name = self.find_name_variant(link, item).filter(|_| !has_code)?;
+        let other = names.iter().filter(|other| !is_same_firm(name, other)).min()?;
+        let peer_name = &self.get_account(link).peer_name;
+        Some(format!("both it and {other:?} match {peer_name:?}; set the right name as that trustline's account code"))
     }
 
     /// Returns the trustline whose account code or whole name precedes a comma in `name`, as in Odoo's `Firm, Contact`.

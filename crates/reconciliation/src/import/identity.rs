@@ -228,7 +228,7 @@ fn list_endings(key: &str) -> impl Iterator<Item = &str> {
     key.match_indices(' ').map(|(index, _)| &key[index + 1..])
 }
 
-fn get_last_part(key: &str) -> &str {
+pub(super) fn get_last_part(key: &str) -> &str {
     key.rsplit(' ').next().unwrap_or(key)
 }
 

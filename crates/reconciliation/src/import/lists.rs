@@ -14,7 +14,7 @@ use sinbrook_protocol::ledger::{
 };
 use sinbrook_reports::notices::format_notice_number;
 
-use super::closed::{BookedCredits, find_opening_day};
+use super::closed::{BookedCredits, ClosedRows, find_opening_day};
 use super::draft::AccountDraft;
 use super::exclusions::{ExclusionCounts, START_PREFIX, describe_exclusion};
 use super::identity::{DocumentMatch, NumberIndex};
@@ -50,6 +50,7 @@ pub(super) struct AccountRows<'a> {
     unbooked_amount: Amount,
     /// By total: the number keys of the void invoices that the trustline lacks, and no credit note has reversed yet.
     void_invoices: HashMap<Amount, Vec<String>>,
+    pub closed_rows: ClosedRows,
 }
 
 impl Planner<'_> {
@@ -108,11 +109,14 @@ impl<'a> AccountRows<'a> {
             opening_day,
             unbooked_amount,
             void_invoices,
+            closed_rows: ClosedRows::default(),
         }
     }
 
-    /// Plans `rows`: first the receipts, then the invoices of exports, which show later payments, then those of
-    /// e-invoices, and last the credit notes, which may name them.
+    /// Plans `rows`: first the receipts, then the invoices, and last the credit notes, which may name them.
+    ///
+    /// A typed account may confirm a new invoice at once, so the most restrictive of its rows posts it. Otherwise an
+    /// export precedes an e-invoice, because it shows later payments.
     pub fn plan_rows(&mut self, draft: &mut AccountDraft, rows: &[Row], plan: &mut ImportPlan) {
         for (saved, item) in
             self.moved_invoices.list_old_copies(draft.account.link).filter(|_| self.side == FileSide::Receivables)
@@ -122,7 +126,18 @@ impl<'a> AccountRows<'a> {
             plan.add_unlisted_invoice(draft, saved, message);
         }
         let (mut rows, notice_prefix) = (rows.to_vec(), format_notice_number(draft.account.id, ""));
-        rows.sort_by_key(|row| (row.result_index.is_some(), row.item.kind == ItemKind::CreditNote, row.is_e_invoice()));
+        rows.sort_by_cached_key(|row @ Row { item, .. }| {
+            let is_invoice = item.kind == ItemKind::Invoice && row.result_index.is_some();
+            let rank = match item.status {
+                _ if !is_invoice => 0,
+                ItemStatus::Closed(Closure::Corrected, _) => 0,
+                ItemStatus::Closed(..) if !row.is_e_invoice() => 1,
+                _ if !self.list_exclusions(draft, item).is_empty() => 2,
+                _ if item.get_total() > item.amount && !row.is_e_invoice() => 3,
+                _ => 4,
+            };
+            (row.result_index.is_some(), item.kind == ItemKind::CreditNote, rank, row.is_e_invoice())
+        });
         let guard_number = self.plan_credit_guard(draft, &rows);
         if (self.source, self.side) == (Source::Typed, FileSide::Receivables) {
             self.opening_day = find_opening_day(draft, &rows);
@@ -196,9 +211,12 @@ impl<'a> AccountRows<'a> {
                 if *closure == Closure::Void && item.get_total() > Amount::ZERO {
                     self.void_invoices.entry(item.get_total()).or_default().push(get_number_key(&item.number));
                 }
-                RowResult::from_closure(reason)
+                self.add_closed_row(draft, row, *closure, reason)
             }
             _ if self.side == FileSide::Payables => SkipReason::UnpostedBill.into(),
+            _ if let Some(reason) = self.closed_rows.find_reason(item).filter(|_| row.is_e_invoice()) => {
+                RowResult::from_closure(&format!("a list has it too, and there {reason}"))
+            }
             ItemStatus::Unclear(cause) => RowError::new("unclear", cause).into(),
             _ if is_covered => SkipReason::Covered.into(),
             _ if let Some(error) = self.moved_invoices.find_error(row) => error.into(),
@@ -227,16 +245,20 @@ impl<'a> AccountRows<'a> {
         let is_noted = self.load_notes(draft).is_excluded(&item.number);
         let earlier_verdict =
             is_noted.then(|| (Exclusion::Other, "an earlier import found it assigned or collected".into()));
+        let is_corrected = !is_listed && self.is_corrected(draft, item);
+        let correction = (is_corrected && self.source != Source::Books)
+            .then(|| (Exclusion::Replaced, "a corrected invoice may replace it".into()));
         let (exclusion, reason) =
-            self.list_exclusions(draft, item).into_iter().next().or(overlap).or(earlier_verdict).unzip();
+            self.list_exclusions(draft, item).into_iter().next().or(correction).or(overlap).or(earlier_verdict).unzip();
         let statement_day = self.planner.attestation.as_ref().filter(|_| is_listed).map(|days| days.posted_through);
-        let open = (item.amount < amount && !is_listed).then_some(item.amount);
+        let open_amount = if item.is_overpaid { Amount::ZERO } else { item.amount };
+        let open = (open_amount < amount && !is_listed).then_some(open_amount);
         let body = DocumentBody::ImportedInvoice {
             amount,
             issue_date: to_protocol_date(item.issue_date.or(statement_day).unwrap_or(self.planner.today)),
             due_date: item.due_date.map(to_protocol_date),
             is_listed,
-            open,
+            open: if is_corrected && self.source == Source::Books { Some(Amount::ZERO) } else { open },
             exclusion,
         };
         let result = draft.add_document(Document { number: number.clone(), body });
@@ -244,7 +266,7 @@ impl<'a> AccountRows<'a> {
             return convert_result(result);
         }
         self.numbers.add_number(ItemKind::Invoice, &number);
-        self.unbooked_amount += amount - item.amount;
+        self.unbooked_amount += amount - open_amount;
         let is_late = self.source == Source::Bank
             && draft
                 .find_open_invoice(self.creditor, &number)
@@ -263,7 +285,7 @@ impl<'a> AccountRows<'a> {
                 };
                 format!(
                     "it is posted at its total of {amount}; {route} the {} that is paid or credited",
-                    amount - item.amount
+                    amount - open_amount
                 )
             }),
             reason.map(describe_exclusion),
@@ -338,13 +360,16 @@ impl<'a> AccountRows<'a> {
             }
             _ => Amount::ZERO,
         };
-        let is_held = open < stated_amount;
+        let is_void = matches!(item.status, ItemStatus::Closed(Closure::Void | Closure::Corrected, _));
+        let is_repeat = open < stated_amount && !is_void && self.repeats_cap(draft, saved, open);
+        let is_held = open < stated_amount
+            && (!is_repeat || invoice.as_ref().is_some_and(|item| item.get_limits().cap.is_some()));
         if invoice.is_some() && !is_held && self.side == FileSide::Receivables && self.source == Source::Typed {
             draft.hold_for_old_peer(saved);
         }
         match &item.status {
             ItemStatus::Closed(Closure::Corrected, _) if is_held => self.replace_invoice(draft, saved),
-            _ if is_held => self.cap_invoice(draft, saved, open),
+            _ if is_held && !is_repeat => self.cap_invoice(draft, saved, open),
             _ => {}
         }
         let has_exact_total = self.source != Source::Books && self.side == FileSide::Receivables && !saved.is_listed;
@@ -495,6 +520,8 @@ impl<'a> AccountRows<'a> {
 
     fn plan_known_credit_note(&mut self, draft: &mut AccountDraft, row: &Row, saved: &SavedDocument) -> RowResult {
         let (item, SavedDocument { number, amount, .. }) = (row.item, saved);
+        let has_other_date = item.issue_date.zip(saved.issue_date).is_some_and(|(date, saved_date)| date != saved_date);
+        let has_total = item.total.is_some() || !item.has_open_amount;
         let is_booked_in_full = self.source == Source::Bank && self.is_after_opening(draft, item);
         match &item.status {
             ItemStatus::Closed(Closure::Void, reason)
@@ -503,6 +530,13 @@ impl<'a> AccountRows<'a> {
                 let message =
                     format!("{reason}, but the balance has its {amount}; decide its question among the transfers");
                 RowResult::from(RowEffect::Held).with_message(message)
+            }
+            ItemStatus::Closed(Closure::Void, reason) => RowResult::from_closure(reason),
+            // A credit note may have the number of its invoice, as the next one has.
+            _ if has_other_date || (has_total && Amount::ZERO < item.get_total() && item.get_total() < *amount) => {
+                let message =
+                    format!("the node already has {number:?} with another date or the higher amount {amount}");
+                RowError::new("conflict", format!("{message}; {MANUAL_REMEDY}")).into()
             }
             ItemStatus::Closed(_, reason) => RowResult::from_closure(reason),
             _ if item.amount > *amount || (is_booked_in_full && item.get_total() > *amount) => {

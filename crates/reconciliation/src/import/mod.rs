@@ -31,8 +31,8 @@ use sinbrook_formats::import::{Field, FileSide, ImportError, ImportItem, ImportS
 use sinbrook_protocol::ledger::{Document, DocumentBody, Rejection, Side, Source};
 use sinbrook_protocol::{Amount, LinkId};
 
-pub use self::collection::NOTED_NUMBER;
 pub(crate) use self::collection::is_collected;
+pub use self::collection::{NOTED_NUMBER, is_named_as_collected};
 use self::counterparties::LinkResult;
 pub use self::documents::PlannedDocuments;
 pub(crate) use self::draft::AccountDraft;

@@ -200,9 +200,15 @@ impl Account<'_> {
         let is_booked = self.find_own_document(DocumentKind::CreditNote, &number).is_some();
         // A statement has absorbed it, also if the source has changed since.
         let exported_day = self.get_exported_day().map(to_protocol_date);
-        let is_reported = self.find_own_document(DocumentKind::PendingCredit, &pending_number).is_some_and(
-            |pending| matches!(pending.body, DocumentBody::PendingCredit(credit) if Some(credit.day) <= exported_day),
-        );
+        let is_absorbed = |credit: &PendingCredit| {
+            let has_other_invoice = invoice
+                .as_ref()
+                .zip(credit.invoices.first())
+                .is_some_and(|(new, old)| get_number_key(new) != get_number_key(old));
+            Some(credit.day).max(issue_date.map(to_protocol_date)) <= exported_day && !has_other_invoice
+        };
+        let is_reported = (self.find_own_document(DocumentKind::PendingCredit, &pending_number))
+            .is_some_and(|pending| matches!(&pending.body, DocumentBody::PendingCredit(credit) if is_absorbed(credit)));
         self.check_direction(decision.is_some() || is_booked || is_reported, "credit note")?;
         if is_booked || (self.view.get_source().0 != Source::Books && !is_reported) {
             let body = DocumentBody::CreditNote { amount, invoice, issue_date: issue_date.map(to_protocol_date) };

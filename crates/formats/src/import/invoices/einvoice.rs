@@ -36,6 +36,7 @@ enum DocumentType {
     Correction,
     /// The debt is assigned to a factor.
     Factored,
+    FactoredCreditNote,
     /// It repeats a sale that a cash register has recorded.
     Receipt,
     /// It asks for no payment.
@@ -52,8 +53,9 @@ impl DocumentType {
             500 | 527 | 575 | 623 | 633 | 780 | 817 | 875..=877 => Self::Invoice,
             751 => Self::Receipt,
             81 | 83 | 261 | 262 | 296 | 381 | 420 | 503 | 532 => Self::CreditNote,
-            384 | 471 => Self::Correction,
-            308 | 390 | 393 | 396 | 472 | 473 | 501 | 502 => Self::Factored,
+            384 | 471..=473 => Self::Correction,
+            390 | 393 | 501 => Self::Factored,
+            308 | 396 | 502 => Self::FactoredCreditNote,
             130 | 325 | 395 | 870 | 935 => Self::Informational,
             _ => Self::Unknown,
         }
@@ -97,7 +99,8 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
         None => return Err(describe_missing(&format!("{}/{}", syntax.header, syntax.type_code[0]))),
     };
     let document_type = DocumentType::from_code(&code);
-    let is_credit_note = root.tag_name().name() == "CreditNote" || document_type == DocumentType::CreditNote;
+    let is_credit_note = root.tag_name().name() == "CreditNote"
+        || matches!(document_type, DocumentType::CreditNote | DocumentType::FactoredCreditNote);
     let kind = if is_credit_note { ItemKind::CreditNote } else { ItemKind::Invoice };
     let mut item = ImportItem { kind, ..read_item(root, syntax)? };
     refuse_negative_credit_note(&mut item);
@@ -115,7 +118,7 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
     item.exclusion = if may_be_collected { find_exclusion(root, syntax, is_invoice)? } else { None };
     let paid_process = find_text(root, &[syntax.process]).filter(|code| PAID_PROCESS_CODES.contains(&&**code));
     match document_type {
-        DocumentType::Factored => {
+        DocumentType::Factored | DocumentType::FactoredCreditNote => {
             item.exclusion = Some(ItemExclusion::new(
                 Exclusion::Assigned,
                 format!("its type {code} says that it is assigned to a factor"),

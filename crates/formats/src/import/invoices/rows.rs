@@ -210,6 +210,10 @@ impl<'a> RowReader<'a> {
         item.exclusion = exclusion
             .map(|exclusion| ItemExclusion::new(exclusion, cause.clone()))
             .or_else(|| find_exclusion(&self.cells, row, is_credit));
+        // A status does not close the credit that a negative open amount may be.
+        let may_be_credit =
+            !item.is_overpaid && ambiguity.as_ref().is_some_and(|cause| cause.starts_with(OVERPAID_CAUSE));
+        let status = if may_be_credit && status == RowStatus::Paid { RowStatus::Open } else { status };
         item.status = resolve_status(status, cause, ambiguity);
         Ok(RowContent::Document(item))
     }
