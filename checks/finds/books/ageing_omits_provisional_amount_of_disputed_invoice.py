@@ -1,4 +1,3 @@
-# Expected failure: bug 10529
 """A loop cancels an invoice provisionally, and the customer then disputes it. Ageing shows the whole invoice as owed and no credit, although the balance
 is zero. The control has no dispute."""
 

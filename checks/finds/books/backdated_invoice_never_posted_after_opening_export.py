@@ -1,4 +1,3 @@
-# Expected failure: bug 10520
 """After an opening export and the change to bank, an invoice that is written later with a date within that export is skipped for good.
 Its payment is booked, so the other invoices fall by that amount. The control's invoice is dated one day later."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10540
 """A loop cancels an invoice provisionally, and the supplier chooses the source books before the cut-off. The set-off then pays no invoice, and shows as
 paid twice although nothing was paid. The control keeps the source."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10506
 """With yearly numbers, exclude with the number that is printed on this year's invoice applies to last year's closed invoice. It answers saved,
 and the open invoice is set off. The control has no invoice of the earlier year."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10539
 """A firm changes from bank to books and back without an export. An invoice of an attested bank day that arrives in between is not excluded, so it is set off
 although a skipped credit has paid it. The control stays with bank."""
 

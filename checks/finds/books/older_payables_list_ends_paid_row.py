@@ -1,4 +1,3 @@
-# Expected failure: bug 10534
 """A customer imports a list of bills that shows an invoice as paid today, and then its complete payables as of last week. That ends the bound,
 so the paid invoice is set off. The control imports the two files in the other order."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10543
 """With source bank --from DAY, an opening invoice dated before that day is excluded as late. A payment without a number then leaves it open
 and shows as an overpayment. The control imports the invoice before it chooses the source."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10503
 """A typed payment and the attestation that includes it are queued for an offline customer. The payment is later refused, because it overpays by 100
 and the opposite limit is zero, but the attestation is saved, so a loop sets off the paid invoice. The control has an opposite limit."""
 

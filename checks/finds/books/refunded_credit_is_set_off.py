@@ -1,4 +1,3 @@
-# Expected failure: bug 10511
 """With the source typed, a customer's overpayment is refunded by transfer, imported, and recorded as returned. The credit stays clearable beside the
 excluded return invoice, so a loop sets it off. The control has no overpayment and no refund."""
 

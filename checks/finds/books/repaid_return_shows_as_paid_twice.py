@@ -1,4 +1,3 @@
-# Expected failure: bug 10532
 """A customer's payment is returned and recorded as such, and the customer pays it again. The second payment leaves the return invoice open,
 and shows as paid twice with the advice to refund it. The control has no return."""
 

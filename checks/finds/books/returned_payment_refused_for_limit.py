@@ -1,4 +1,3 @@
-# Expected failure: bug 10533
 """With the source bank, a customer's payment is returned after new invoices have used the freed limit. Recording that bank row as returned is refused
 for the limit, so the debt stays too low. The control has room in the limit."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 11202
 """A complete export has posted invoice 17 with 100.00. An ERP then posts number 17 with 9,000.00 and other dates. The node answers
 `saved` instead of `conflict`, and neither log has that amount."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 11203
 """With the source `bank`, an ERP reports a second payment of a standing order under the first one's reference, with another invoice
 and value date. The node answers `saved` instead of `conflict`, stores nothing, and the paid invoice is set off."""
 

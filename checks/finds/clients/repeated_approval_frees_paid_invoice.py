@@ -1,4 +1,3 @@
-# Expected failure: bug 11201
 """A customer's ERP repeats an approval that was saved, after the customer has paid the invoice and imported its bank statement.
 The repeat is a new document that ends the protection, and the paid invoice is set off."""
 

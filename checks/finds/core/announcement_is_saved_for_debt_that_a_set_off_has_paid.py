@@ -1,4 +1,3 @@
-# Expected failure: bug 10106
 """A loop cancels a customer's only invoice, and the supplier then holds that invoice. The customer's announcement of the whole invoice
 finalizes the set-off and is still saved, so the customer is told to transfer 1,000.00 at a balance of zero."""
 

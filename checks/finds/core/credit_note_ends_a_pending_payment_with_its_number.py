@@ -1,4 +1,3 @@
-# Expected failure: bug 10109
 """With the source bank, a supplier enters a payment of 980.00 under the reference 417, and then a credit note 417 of 20.00 for the discount.
 The credit note ends the pending payment, so the paid 980.00 are set off."""
 

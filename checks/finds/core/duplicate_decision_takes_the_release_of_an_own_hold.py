@@ -1,4 +1,3 @@
-# Expected failure: bug 10105
 """Two firms that trade both ways announce payments under the same reference. After f0 ends f1's announcement with `confirm-payment --duplicate`,
 f0's own announcement can never be released or confirmed, and `release` answers that nothing is held."""
 

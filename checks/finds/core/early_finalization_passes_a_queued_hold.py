@@ -1,4 +1,3 @@
-# Expected failure: bug 10107
 """While a link is down, a supplier queues a hold on its wrong invoice A, and its customer then queues an announcement for invoice C.
 The announcement passes the hold and finalizes a set-off, which pays A for good. The hold is refused."""
 

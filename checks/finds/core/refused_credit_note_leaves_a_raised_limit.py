@@ -1,4 +1,3 @@
-# Expected failure: bug 10112
 """A mistyped credit note of 50,000.00 with `--raise-limit` is refused for the other firm's limit.
 The issuer's own accepted limit still rises from 0.00 to 50,000.00, and the answer does not say so."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10101
 """A customer pays an announced amount in two transfers, and its supplier (default source) records both bank rows while the customer is off.
 The second payment violates a unique key of ledger.sqlite, so the sequencer, here the customer, exits on every connection."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10902
 """A stalled lift has locked an invoice of 1,000.00, and its supplier sets --delay-hours 48. The customer's announcement of that invoice is then
 saved, the lift commits too, and the supplier cannot record the payment."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10906
 """A loop cancels an invoice of 1,000.00 provisionally, and the customer then disputes it. The answer says that 1,000.00 is held, but the
 amount stays out of the balance, the supplier's credit note is refused over a limit of zero, and the cut-off makes the set-off final."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10903
 """With --delay-hours 48, a supplier issues an invoice 20 s after its customer's computer has gone to sleep for the weekend. It is answered `queued`,
 is saved on Monday, and is set off for good in the same second, because its delay counts from Friday."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10905
 """Two loops cancel one invoice of 1,000.00 in each direction of a trustline. The list of invoices shows only one of them as covered by a provisional
 set-off, and the other as open and to be paid."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10906
 """Two firms are off for the night during a lift, so an edge between two running firms stays locked. The customer's dispute is
 saved with 1,000.00 held while the balance is 1,000.00, and in the morning the lift cancels that debt."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10904
 """A customer, the sequencer, is off for two weeks and starts with a clock years behind. A loop then cancels its imported bill, whose window closed 13 days
 ago and which is overdue, although its peer's clock is right."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 11107
 """A customer pays by bank an invoice that a set-off has paid. If over 128 other set-offs lie between the invoice and its own
 set-off, neither firm's trustline shows the amount as paid twice (M11)."""
 

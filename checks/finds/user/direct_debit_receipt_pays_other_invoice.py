@@ -1,4 +1,3 @@
-# Expected failure: bug 10804
 """A supplier excludes an invoice of 1000.00 for a direct debit, and enters the collected 1000.00 without an invoice number. That
 pays another invoice of 500.00 and leaves the excluded one open, so the payment run never pays the 500.00."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10804
 """A supplier refunds a credit note of 300.00, and records that with `resolve-transfer ID returned`. The credit stays open and pays
 300.00 of the next invoice too, and no payment run pays the invoice `return ...`."""
 

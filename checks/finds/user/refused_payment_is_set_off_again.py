@@ -1,4 +1,3 @@
-# Expected failure: bug 10803
 """A loop has set off 50.00 of an invoice of 1000.00, and the customer transfers the whole 1000.00. On a one-way trustline
 `confirm-payment` is refused in full for the limit, so the paid 950.00 stays clearable and the next loop sets it off."""
 

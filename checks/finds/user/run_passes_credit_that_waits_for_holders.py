@@ -1,4 +1,3 @@
-# Expected failure: bug 10801
 """A supplier credits a whole invoice on Thursday evening, after its customer has switched off. On Friday both run, but two of the three
 holders of the supplier do not, so the credit note stays queued and the payment run of the customer transfers the credited 1000.00."""
 

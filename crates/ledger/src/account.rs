@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::deserialize_bounded;
-use crate::{Amount, Date, MAX_NAMED_INVOICES, Side};
+use crate::{Amount, Date, DocumentKind, MAX_NAMED_INVOICES, Side};
 
 /// The only route by which an account's debt falls, apart from set-offs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +53,15 @@ pub enum Exclusion {
     Late,
     /// The owner or an earlier release has excluded it for another cause.
     Other,
+    /// It records a returned payment or a refund. Only the ledger sets this.
+    Returned,
+}
+
+impl Exclusion {
+    /// Returns whether the invoice is owed to its issuer, so that a credit which names no invoice may pay it.
+    pub(crate) fn is_owed(self) -> bool {
+        !matches!(self, Self::Assigned | Self::Cumulative | Self::Replaced)
+    }
 }
 
 /// News of money that the account's source does not have yet. It lowers the clearable amount, and never the balance.
@@ -97,6 +106,15 @@ impl CreditOrigin {
     /// Returns whether a record of this origin awaits the owner's decision from the start.
     pub fn is_question(self) -> bool {
         matches!(self, Self::UnclearCredit | Self::UnclearDebit)
+    }
+
+    /// Returns the kind of the document that records a pending credit of this origin, by having its number.
+    pub fn get_recording_kind(self) -> DocumentKind {
+        match self {
+            Self::UnclearDebit => DocumentKind::Invoice,
+            Self::CreditNote => DocumentKind::CreditNote,
+            _ => DocumentKind::Payment,
+        }
     }
 
     /// Returns the creditor of the account on which `issuer` issues a record of this origin.

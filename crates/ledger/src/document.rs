@@ -189,6 +189,17 @@ pub enum DocumentBody {
         /// The issuer's clock, whose date its owner has checked.
         time: Time,
     },
+    /// Replaces the dates of one of the issuer's invoices, or raises its total. The balance does not change.
+    Correction {
+        /// The invoice's number.
+        invoice: String,
+        /// The invoice's total. One below the current total has no effect.
+        total: Amount,
+        /// The date on the invoice.
+        issue_date: Date,
+        /// The date by which it is to be paid.
+        due_date: Option<Date>,
+    },
 }
 
 /// The fields that both kinds of invoices have.
@@ -278,6 +289,7 @@ impl DocumentBody {
     /// See [`Operation::get_ledger_version`](crate::Operation::get_ledger_version).
     pub fn get_ledger_version(&self) -> u16 {
         match self {
+            Self::Correction { .. } => 11,
             Self::BankDetails(_) | Self::ConfirmDate { .. } => 9,
             Self::Source { .. }
             | Self::ImportedInvoice { .. }
@@ -333,6 +345,7 @@ impl Document {
             | DocumentBody::ApproveIncrease { .. }
             | DocumentBody::BankDetails(_)
             | DocumentBody::ConfirmDate { .. }
+            | DocumentBody::Correction { .. }
             | DocumentBody::Finalize => DocumentKind::Account,
         }
     }
@@ -365,9 +378,10 @@ impl Document {
             DocumentBody::PendingCredit(credit) => Some(credit.origin.get_creditor(issuer)),
             DocumentBody::Cap { list, .. } => Some(list.get_creditor(issuer)),
             DocumentBody::ApproveIncrease { .. } => Some(issuer.get_opposite()),
-            DocumentBody::Source { .. } | DocumentBody::PostedThrough { .. } | DocumentBody::Exclude { .. } => {
-                Some(issuer)
-            }
+            DocumentBody::Source { .. }
+            | DocumentBody::PostedThrough { .. }
+            | DocumentBody::Exclude { .. }
+            | DocumentBody::Correction { .. } => Some(issuer),
             _ => self.get_amount().map(|_| issuer),
         }
     }
@@ -380,10 +394,24 @@ impl Document {
         Some(match (&self.body, &earlier.body) {
             (Statement(part), Statement(earlier)) => (part.header, part.digest) == (earlier.header, earlier.digest),
             (ImportedInvoice { is_listed: true, .. }, _) => true,
-            (_, ImportedInvoice { is_listed: true, .. }) => self.get_amount() >= earlier.get_amount(),
-            (ImportedInvoice { .. } | BankPayment { .. } | PendingCredit(_), _) | (_, ImportedInvoice { .. }) => {
-                has_same_amount
+            (ImportedInvoice { .. }, ImportedInvoice { is_listed: true, .. }) => {
+                self.get_amount() >= earlier.get_amount()
             }
+            (DocumentBody::Invoice { issue_date, due_date, .. }, ImportedInvoice { due_date: earlier_date, .. }) => {
+                has_same_amount
+                    && is_compatible(*issue_date, earlier.get_date())
+                    && is_compatible(*due_date, *earlier_date)
+            }
+            // The day of a typed one follows from the day of its request, so its text has the date that was typed.
+            (PendingCredit(credit), PendingCredit(earlier_credit))
+                if matches!(credit.origin, CreditOrigin::TypedPayment | CreditOrigin::CreditNote) =>
+            {
+                has_same_amount
+                    && (credit.invoices.is_empty()
+                        || self.list_invoice_identities() == earlier.list_invoice_identities())
+                    && is_compatible(credit.text.as_ref(), earlier_credit.text.as_ref())
+            }
+            (ImportedInvoice { .. } | BankPayment { .. } | PendingCredit(_), _) => has_same_amount,
             _ => return None,
         })
     }
@@ -398,6 +426,11 @@ impl Document {
         // A bank row is saved even if it quotes an announcement that has ended, or that the log does not have yet.
         let number = self.get_announcement().filter(|_| !matches!(self.body, DocumentBody::BankPayment { .. }))?.into();
         Some(DocumentKey { issuer: issuer.get_opposite(), kind: DocumentKind::Release, number })
+    }
+
+    /// Returns whether this and `other` end the same announcement, which only one of them can.
+    pub fn shares_announcement(&self, other: &Self) -> bool {
+        self.get_announcement().is_some() && self.get_announcement() == other.get_announcement()
     }
 
     /// Returns the number of the announcement that a payment or an acknowledgement ends.
@@ -468,9 +501,15 @@ impl Document {
             | DocumentBody::Hold { invoices, .. } => invoices,
             DocumentBody::Cap { invoice, .. }
             | DocumentBody::Exclude { invoice, .. }
+            | DocumentBody::Correction { invoice, .. }
             | DocumentBody::ApproveIncrease { invoice, .. } => std::slice::from_ref(invoice),
             _ => &[],
         }
+    }
+
+    /// Returns the same numbers in the form that their spellings share.
+    pub(crate) fn list_invoice_identities(&self) -> Vec<String> {
+        self.get_named_invoices().iter().map(|number| DocumentKind::Invoice.get_identity(number)).collect()
     }
 
     /// Returns the same numbers, to be changed.
@@ -485,6 +524,7 @@ impl Document {
             | DocumentBody::Hold { invoices, .. } => invoices,
             DocumentBody::Cap { invoice, .. }
             | DocumentBody::Exclude { invoice, .. }
+            | DocumentBody::Correction { invoice, .. }
             | DocumentBody::ApproveIncrease { invoice, .. } => std::slice::from_mut(invoice),
             _ => &mut [],
         }
@@ -496,6 +536,15 @@ impl Document {
         match &self.body {
             DocumentBody::Amend(settings) if settings.len() > MAX_SETTINGS => {
                 return Err(Rejection::Invalid(format!("a document has at most {MAX_SETTINGS} settings")));
+            }
+            DocumentBody::ImportedInvoice { exclusion: Some(Exclusion::Returned), .. }
+            | DocumentBody::Exclude { exclusion: Some(Exclusion::Returned), .. } => {
+                return Err(Rejection::Invalid("no document has the exclusion returned".into()));
+            }
+            DocumentBody::Correction { total, issue_date, due_date, .. } => {
+                validate_amount(*total)?;
+                validate_date("issue_date", Some(*issue_date))?;
+                validate_date("due_date", *due_date)?;
             }
             DocumentBody::Invoice { due_date, .. } => validate_date("due_date", *due_date)?,
             DocumentBody::ImportedInvoice { due_date, open, .. } => {
@@ -536,6 +585,11 @@ impl Document {
         validate_invoice_numbers(self.get_named_invoices())?;
         self.get_amount().map_or(Ok(()), validate_amount)
     }
+}
+
+/// Returns whether two optional fields are equal, unless one is absent.
+fn is_compatible<T: PartialEq>(first: Option<T>, second: Option<T>) -> bool {
+    first.zip(second).is_none_or(|(first, second)| first == second)
 }
 
 /// Checks the count and the form of the invoice `numbers` that a document names.

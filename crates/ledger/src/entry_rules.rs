@@ -26,6 +26,9 @@ pub enum EntryRules {
     /// No amount identifies money. Each decrease that the debtor's payables may lack lowers their bound, and a statement
     /// shrinks an announcement only once those payables cover it.
     Version10,
+    /// No limit refuses money that has moved, credit pays excluded invoices, and an announcement needs debt that no
+    /// set-off has taken. `journal/ledger-version-11.md` has all differences.
+    Version11,
 }
 
 /// The earliest [`EntryRules`] that a log still accepts. The first two variants have the bytes of the `bool` that
@@ -37,6 +40,7 @@ pub(crate) enum MinRules {
     Version8,
     Version9,
     Version10,
+    Version11,
 }
 
 impl From<EntryRules> for MinRules {
@@ -47,6 +51,7 @@ impl From<EntryRules> for MinRules {
             EntryRules::Version8 => Self::Version8,
             EntryRules::Version9 => Self::Version9,
             EntryRules::Version10 => Self::Version10,
+            EntryRules::Version11 => Self::Version11,
         }
     }
 }
@@ -55,7 +60,7 @@ impl EntryRules {
     /// The rules of ledger versions 4 to 6 while no hold waits.
     pub const VERSION_4: Self = Self::Version4 { is_set_off_deferred: false };
     /// The rules between two nodes of this release.
-    pub const LATEST: Self = Self::Version10;
+    pub const LATEST: Self = Self::Version11;
 }
 
 /// An [`Origin`] with its [`EntryRules`]. The first two variants have the bytes that entries of version 3 have.
@@ -68,6 +73,7 @@ enum EncodedOrigin {
     Version8(Origin),
     Version9(Origin),
     Version10(Origin),
+    Version11(Origin),
 }
 
 impl Serialize for Entry {
@@ -84,6 +90,7 @@ impl Serialize for Entry {
             (EntryRules::Version8, origin) => EncodedOrigin::Version8(origin),
             (EntryRules::Version9, origin) => EncodedOrigin::Version9(origin),
             (EntryRules::Version10, origin) => EncodedOrigin::Version10(origin),
+            (EntryRules::Version11, origin) => EncodedOrigin::Version11(origin),
         };
         (self.booked_at, origin, &self.operation).serialize(serializer)
     }
@@ -104,6 +111,7 @@ impl<'de> Deserialize<'de> for Entry {
             EncodedOrigin::Version8(origin) => (EntryRules::Version8, origin),
             EncodedOrigin::Version9(origin) => (EntryRules::Version9, origin),
             EncodedOrigin::Version10(origin) => (EntryRules::Version10, origin),
+            EncodedOrigin::Version11(origin) => (EntryRules::Version11, origin),
         };
         Ok(Self { booked_at, origin, rules, operation })
     }

@@ -120,7 +120,10 @@ impl Replay {
         observe: &mut dyn FnMut(ItemEvent<'_>),
     ) -> Result<Applied, Rejection> {
         let applied = self.state.apply(entry, &mut Observed(&mut self.history, observe))?;
-        self.history.documents.extend(entry.get_index_items(self.state.head.entry_count, applied.is_held));
+        for (key, record) in entry.get_index_items(self.state.head.entry_count, applied.is_held) {
+            let earlier = self.history.documents.insert(key, record);
+            debug_assert_eq!(earlier, None, "a store can index each valid entry");
+        }
         if self.state.get_item_changes().get_row_count() >= Self::MAX_BUFFERED_ROWS {
             self.history.rows.apply_changes(self.state.take_item_changes());
         }

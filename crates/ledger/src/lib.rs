@@ -44,7 +44,7 @@ pub use identity::{
 };
 pub use items::{
     Cause, HoldId, HoldRow, Item, ItemEvent, ItemId, ItemLimits, PendingRecord, Position, Queue, QueueChanges, Row,
-    RowChanges, RowReader, SetOffPart, Share, StatedRow, UnlistedAmounts,
+    RowChanges, RowReader, SavedInvoice, SetOffPart, Share, StatedRow, UnlistedAmounts,
 };
 pub use message::LedgerMessage;
 pub use old_records::{TrustlineRecordV2, TrustlineRecordV3, TrustlineRecordV4, TrustlineRecordV5};

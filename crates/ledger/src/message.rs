@@ -67,6 +67,9 @@ pub enum LedgerMessage {
     RefusedProposals(
         #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_REPORTED_REFUSALS>")] Vec<RefusedProposal>,
     ),
+    /// Whether the sender has queued a document that announcements and `Finalize` must follow. It needs ledger version 11,
+    /// and is ordered like [`LedgerMessage::Precedence`].
+    HoldQueued(bool),
 }
 
 impl LedgerMessage {
@@ -79,6 +82,7 @@ impl LedgerMessage {
             | Self::WaitingHolds(_)
             | Self::RolledBack(_)
             | Self::Precedence(_)
+            | Self::HoldQueued(_)
             | Self::RefusedProposals(_) => "sync",
             Self::Entries { .. } => "entries",
             Self::Acknowledge(_) => "acknowledge",
@@ -95,6 +99,7 @@ impl LedgerMessage {
                 | Self::Reject { .. }
                 | Self::WaitingHolds(_)
                 | Self::Precedence(_)
+                | Self::HoldQueued(_)
                 | Self::RefusedProposals(_)
         )
     }

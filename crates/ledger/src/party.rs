@@ -300,6 +300,12 @@ impl Party {
         self.usage_date == date && self.scanned_row_count >= MAX_DAILY_SCANNED_ROWS
     }
 
+    /// Returns whether this side's entries of `date` have scanned under half of their quota. An optional scan needs
+    /// that, so that it leaves the other half to statements.
+    pub(crate) fn allows_optional_scan(&self, date: Date) -> bool {
+        self.usage_date != date || self.scanned_row_count < MAX_DAILY_SCANNED_ROWS / 2
+    }
+
     fn start_day(&mut self, date: Date) {
         if self.usage_date != date {
             (self.usage_date, self.approved_amount, self.timing_change_count) = (date, Amount::ZERO, 0);

@@ -1,6 +1,7 @@
 //! The state of a trustline, and the one function that validates and applies an entry at both ends.
 
 mod accounts;
+mod announcements;
 mod dates;
 mod documents;
 mod entry_quota;
@@ -148,6 +149,11 @@ impl TrustlineState {
         self.min_rules >= MinRules::Version7
     }
 
+    /// Returns whether the log has an entry with [`EntryRules::Version11`] or later rules, or is applying its first one.
+    fn has_version_11_rules(&self) -> bool {
+        self.min_rules >= MinRules::Version11
+    }
+
     /// Returns whether the next entry may have `rules`.
     pub fn accepts_rules(&self, rules: EntryRules) -> bool {
         MinRules::from(rules) >= self.min_rules
@@ -184,8 +190,8 @@ impl TrustlineState {
         self.check_rules(entry)?;
         let quota = self.quota.charge_entry(entry, &self.parties[entry.get_author()])?;
         let old_balance = self.balance;
-        let applied = self.apply_operation(entry, history)?;
         let old_rules = std::mem::replace(&mut self.min_rules, entry.rules.into());
+        let applied = self.apply_operation(entry, history).inspect_err(|_| self.min_rules = old_rules)?;
         if old_rules < MinRules::Version10 && entry.rules >= EntryRules::Version10 {
             self.get_allocator(entry, history).convert_old_decreases();
         }
@@ -209,6 +215,7 @@ impl TrustlineState {
             is_credit_note: false,
             credit_date: entry.booked_at.get_date(),
             read_count: 0,
+            lifted_claims: self.get_claims_of_lifts_on_credits(),
             author: &mut self.parties[entry.get_author()],
             items: &mut self.items,
             history,
@@ -230,6 +237,8 @@ impl TrustlineState {
             "the entry needs the rules of version 9"
         } else if entry.rules < EntryRules::Version10 && self.min_rules >= MinRules::Version10 {
             "the entry needs the rules of version 10"
+        } else if entry.rules < EntryRules::Version11 && (version >= 11 || self.has_version_11_rules()) {
+            "the entry needs the rules of version 11"
         } else if is_version_7 && matches!(entry.operation, Operation::Mature | Operation::ReserveV1(_)) {
             "version 7 has no such entry"
         } else {

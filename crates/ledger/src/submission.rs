@@ -39,10 +39,7 @@ impl Submission {
             return is_repeat;
         }
         let has_amount = options.has_default_amount || document.get_amount() == earlier.get_amount();
-        let list_identities = |document: &Document| -> Vec<_> {
-            document.get_named_invoices().iter().map(|number| DocumentKind::Invoice.get_identity(number)).collect()
-        };
-        let has_invoices = list_identities(document) == list_identities(earlier);
+        let has_invoices = document.list_invoice_identities() == earlier.list_invoice_identities();
         match (&document.body, &earlier.body) {
             (DocumentBody::Hold { reason, .. }, DocumentBody::Hold { reason: earlier_reason, .. }) => {
                 let is_any_dispute = options.has_default_direction && *earlier_reason != HoldReason::Payment;

@@ -22,7 +22,7 @@ struct AgedAmounts {
     over_90_days: Amount,
     /// The sum of those five.
     total: Amount,
-    /// The payments and credit notes that no invoice has taken. `total` does not deduct them.
+    /// The payments, credit notes and set-offs that no invoice has taken. `total` does not deduct them.
     credit: Amount,
 }
 
@@ -77,10 +77,11 @@ pub fn list_ageing(
             && trustline.get_currency() == currency
             && trustline.matches_peer(&filter.search)
     }) {
-        covered_amounts.insert(trustline.link, trustline.read_covered_amounts(snapshot)?);
+        let (amounts, credits) = trustline.read_covered_amounts(snapshot)?;
+        covered_amounts.insert(trustline.link, amounts);
         for direction in directions.into_iter().filter(|direction| filter.direction.is_none_or(|one| one == *direction))
         {
-            let credit = trustline.record.state.get_account(trustline.get_creditor_side(direction)).credit;
+            let credit = credits[trustline.get_creditor_side(direction)];
             accounts.insert((trustline.link, direction as usize), AgedAmounts { credit, ..AgedAmounts::default() });
             totals[direction as usize].credit = add_amounts(totals[direction as usize].credit, credit)?;
         }

@@ -176,6 +176,14 @@ pub enum EntryContent {
         #[schema(value_type = Option<String>)]
         exclusion: Option<Exclusion>,
     },
+    /// New dates or a higher total of an invoice.
+    Correction {
+        creditor: String,
+        invoice: String,
+        total: Amount,
+        issue_date: jiff::civil::Date,
+        due_date: Option<jiff::civil::Date>,
+    },
     IncreaseApproval {
         debtor: String,
         invoice: String,
@@ -302,6 +310,10 @@ fn describe_document(document: Document, side: Side, firms: &Sides<Firm>, held: 
         DocumentBody::Dismissal => EntryContent::Dismissal { number, issuer },
         DocumentBody::Cap { invoice, open, .. } => EntryContent::Cap { issuer, creditor, invoice, amount: open },
         DocumentBody::Exclude { invoice, exclusion } => EntryContent::Exclusion { creditor, invoice, exclusion },
+        DocumentBody::Correction { invoice, total, issue_date, due_date } => {
+            let (issue_date, due_date) = (to_civil_date(issue_date), due_date.map(to_civil_date));
+            EntryContent::Correction { creditor, invoice, total, issue_date, due_date }
+        }
         DocumentBody::ApproveIncrease { invoice, amount } => {
             EntryContent::IncreaseApproval { debtor: issuer, invoice, amount }
         }

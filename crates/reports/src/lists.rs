@@ -201,7 +201,7 @@ pub fn list_invoices(
         let item = Item::read(&snapshot.connection, id)?;
         let covered = match covered_amounts.entry(id.get_link()) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(snapshot.get_trustline(id).read_covered_amounts(snapshot)?),
+            Entry::Vacant(entry) => entry.insert(snapshot.get_trustline(id).read_covered_amounts(snapshot)?.0),
         };
         Ok(ListedInvoice {
             provisional: covered.get(&id.get_sequence()).copied().unwrap_or_default(),

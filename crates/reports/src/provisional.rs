@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use sinbrook_protocol::ledger::{
     Document, DocumentBody, DocumentKey, DocumentRecord, Entry, EntryRules, History, ItemEvent, Operation, Origin,
-    Position, Queue, Row, Side, TrustlineState,
+    Position, Queue, Row, Side, Sides, TrustlineState,
 };
 use sinbrook_protocol::{Amount, LinkId, Time};
 use sinbrook_sqlite::row_store;
@@ -26,15 +26,24 @@ impl Trustline {
         Side::ALL.into_iter().any(|debtor| self.record.state.get_provisional_amount(debtor) > Amount::ZERO)
     }
 
-    /// Returns what the provisional amount covers of each invoice, by sequence number.
-    pub(super) fn read_covered_amounts(&self, snapshot: &Snapshot) -> Result<BTreeMap<u64, Amount>, ReportError> {
+    /// Returns what the provisional amount covers of each invoice, by sequence number, and the credit that it
+    /// would leave on the account of each creditor.
+    pub(super) fn read_covered_amounts(
+        &self,
+        snapshot: &Snapshot,
+    ) -> Result<(BTreeMap<u64, Amount>, Sides<Amount>), ReportError> {
+        let get_credits = |state: &TrustlineState| Sides(Side::ALL.map(|creditor| state.get_account(creditor).credit));
+        let mut credits = get_credits(&self.record.state);
         let mut dry_run = DryRun { snapshot, link: self.link, amounts: BTreeMap::new(), error: Default::default() };
         if self.has_provisional_amount() && self.assumed_final_at.is_none() {
             let mut state = read_state(&snapshot.connection, self)?;
-            // A rejection means that restores have reserved all of it.
-            state.apply(&build_finalization(&state, state.booked_at), &mut dry_run).ok();
+            // Each entry finalizes one direction. A rejection means that restores have reserved all of it.
+            for _ in Side::ALL {
+                state.apply(&build_finalization(&state, state.booked_at), &mut dry_run).ok();
+            }
+            credits = get_credits(&state);
         }
-        dry_run.error.take_result().map(|()| dry_run.amounts)
+        dry_run.error.take_result().map(|()| (dry_run.amounts, credits))
     }
 }
 

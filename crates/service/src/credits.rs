@@ -172,7 +172,7 @@ fn plan_request(
     let result = match request {
         DocumentRequest::Payment(payment) => account.plan_payment(firm, &payment, transfer),
         DocumentRequest::CreditNote(note) => account.plan_credit_note(firm, &note).map(Into::into),
-        DocumentRequest::Approval(approval) => Ok(account.plan_approval(&approval.number)),
+        DocumentRequest::Approval(approval) => Ok(account.plan_approval(&approval.number, approval.amount)),
         DocumentRequest::Invoice(invoice) => {
             account.add_document(Document::from(invoice));
             return None;

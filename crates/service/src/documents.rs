@@ -46,7 +46,8 @@ impl DocumentRequest {
             Self::CreditNote(note) => note.trustline_id,
             Self::Payment(payment) => payment.trustline_id,
             Self::Announcement(hold) | Self::Dispute(hold) => hold.trustline_id,
-            Self::Release(release) | Self::Approval(release) => release.trustline_id,
+            Self::Release(release) => release.trustline_id,
+            Self::Approval(approval) => approval.trustline_id,
         }
     }
 

@@ -193,6 +193,13 @@ impl From<PaymentError> for ServiceError {
         let code = match error {
             PaymentError::Invalid(_) => ErrorCode::Invalid,
             PaymentError::NeedsConfirmation(_) => ErrorCode::NeedsConfirmation,
+            PaymentError::OverOwnLimit { limit, debt, .. } => {
+                let error = Self::new(ErrorCode::OverOwnLimit, error.to_string());
+                return error
+                    .with_parameter("debt", debt)
+                    .with_parameter("limit", limit)
+                    .with_parameter("own_field", "accepted_limit");
+            }
             PaymentError::PossibleDuplicate(..) => ErrorCode::PossibleDuplicate,
             PaymentError::UnknownTransfer(_) => ErrorCode::NotFound,
             PaymentError::Resolved(_) => ErrorCode::Conflict,

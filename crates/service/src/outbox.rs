@@ -48,6 +48,7 @@ enum UnsavedKind {
     Finalization,
     BankDetails,
     DateConfirmation,
+    Correction,
 }
 
 /// A document of this firm that is not in its trustline's log.
@@ -97,6 +98,7 @@ impl UnsavedDocument {
             (_, DocumentBody::Exclude { .. }) => UnsavedKind::Exclusion,
             (_, DocumentBody::BankDetails(_)) => UnsavedKind::BankDetails,
             (_, DocumentBody::ConfirmDate { .. }) => UnsavedKind::DateConfirmation,
+            (_, DocumentBody::Correction { .. }) => UnsavedKind::Correction,
             (DocumentKind::Account, _) => UnsavedKind::Finalization,
         };
         let direction = match document.get_creditor(trustline.side) {

@@ -4,7 +4,7 @@ use sinbrook_client::api::{QueueReason, Receipt, RequestEffect, SaveState};
 use sinbrook_engine::event_loop::SubmitResult;
 use sinbrook_engine::transport::{DisconnectionCause, PeerTable};
 use sinbrook_formats::calendar::to_timestamp;
-use sinbrook_protocol::ledger::{Document, DocumentKind, Rejection, WaitReason};
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, Rejection, Setting, Side, WaitReason};
 use sinbrook_protocol::node::{DocumentState, SubmitError, TrustlineView};
 use sinbrook_protocol::{Amount, LinkId, Node};
 
@@ -24,6 +24,7 @@ pub(crate) fn find_queue_reason(reason: WaitReason, trustline: &TrustlineView<'_
         WaitReason::Opening => QueueReason::PeerNotOpen,
         WaitReason::Answer => QueueReason::NoAnswer,
         WaitReason::Holders => QueueReason::Holders,
+        WaitReason::PeerHold => QueueReason::PeerDocument,
         WaitReason::Upgrade => QueueReason::PeerUpgrade,
     }
 }
@@ -75,6 +76,7 @@ impl SubmittedDocument {
             QueueReason::PeerNotOpen => "the other firm opens its side",
             QueueReason::NoAnswer => "the other firm's node answers",
             QueueReason::Holders => "the holders of the recovery record answer",
+            QueueReason::PeerDocument => "the other firm's queued document is saved, which may lower the same debt",
             QueueReason::PeerUpgrade => "the other firm upgrades its node",
             QueueReason::Restored => "you confirm the restore",
             QueueReason::KeyRefused => "the other firm unblocks or approves this firm's key",
@@ -92,19 +94,20 @@ impl SubmittedDocument {
     fn describe_saved(&self, node: &Node, mut receipt: Receipt) -> Result<Receipt, ServiceError> {
         let Self { link, document, .. } = self;
         let number = &document.number;
-        receipt.held_amount = (document.get_kind() == DocumentKind::Hold).then(|| node.get_hold_amount(*link, number));
+        let hold_amount = (document.get_kind() == DocumentKind::Hold).then(|| node.get_hold_amount(*link, number));
+        receipt.held_amount = hold_amount;
+        let notes = self.describe_effects(node, &mut receipt);
         let Some(record) = node.find_own_document(*link, document).filter(|_| receipt.effect == RequestEffect::Repeat)
         else {
-            return Ok(Receipt {
-                message: receipt.held_amount.map(|amount| format!("Saved: {amount} is held.")),
-                ..receipt
-            });
+            let result = receipt.held_amount.map(|amount| format!("Saved: {amount} is held."));
+            let result = result.or_else(|| (!notes.is_empty()).then(|| "Saved.".into()));
+            return Ok(Receipt { message: result.map(|result| result + &notes), ..receipt });
         };
         let recorded_at = to_timestamp(record.booked_at);
         let cause =
             format!("{:?} was already recorded on {}", record.document.number, recorded_at.strftime("%F at %R UTC"));
         // A saved hold means that no set-off pays its invoices, so one that may have ended must not look saved.
-        match receipt.held_amount {
+        match hold_amount {
             Some(Amount::ZERO) => Err(ServiceError::new(
                 ErrorCode::HoldEnded,
                 format!("{cause} and has ended, so nothing changed and nothing is held; use a new number"),
@@ -117,9 +120,51 @@ impl SubmittedDocument {
                 format!("{cause}, and may have ended: the trustline has not caught up with the other firm's node"),
             )),
             _ => {
-                let message = Some(format!("Nothing changed: {cause}. A further document needs a new number."));
+                let advice = match (document.get_kind(), &document.body) {
+                    (DocumentKind::Approval, _) | (_, DocumentBody::ApproveIncrease { .. }) => {
+                        "A further approval needs a new amount: the most that may be set off of the invoice"
+                    }
+                    _ => "A further document needs a new number",
+                };
+                let message = Some(format!("Nothing changed: {cause}. {advice}.{notes}"));
                 Ok(Receipt { recorded_at: Some(recorded_at), message, ..receipt })
             }
         }
+    }
+
+    /// Returns the sentences about what the saved document has met: debt that lifts have taken, or a limit. It gives
+    /// `receipt` the amounts.
+    fn describe_effects(&self, node: &Node, receipt: &mut Receipt) -> String {
+        let (TrustlineView { side, record, .. }, document) = (node.get_trustline(self.link), &self.document);
+        let (state, mut notes) = (&record.state, String::new());
+        // The direction of a dispute is final only in the log.
+        let saved = receipt.held_amount.and_then(|_| node.find_own_document(self.link, document));
+        let debtor = saved.as_ref().map_or(document, |saved| &saved.document).get_restricted_debtor(side);
+        let is_delay = |setting: &Setting| matches!(setting, Setting::AfterDueDate(true) | Setting::DelayHours(1..));
+        let has_delay = document.get_settings().iter().any(is_delay);
+        let debtors = Side::ALL.into_iter().filter(|other| has_delay || debtor == Some(*other));
+        let amounts = debtors.map(|debtor| state.get_uncovered_amounts(debtor));
+        let [uncovered, credit] =
+            amounts.fold([Amount::ZERO; 2], |sums, parts| [0, 1].map(|index| sums[index] + parts[index]));
+        if uncovered > Amount::ZERO {
+            receipt.set_off_amount = Some(uncovered);
+            receipt.held_amount = receipt.held_amount.map(|amount| (amount - credit).max(Amount::ZERO));
+            notes += &format!(
+                " {uncovered} of this debt is set off already, or reserved for that, and no command undoes it. It pays \
+                 the customer's other invoices, or becomes its credit."
+            );
+        }
+        let excess = state.get_over_limit_amount(side);
+        if excess > Amount::ZERO && matches!(document.get_kind(), DocumentKind::Payment | DocumentKind::CreditNote) {
+            notes += &format!(
+                " This firm owes {excess} beyond the limit. It pays later invoices, and enters the balance once the limit has room."
+            );
+        }
+        let provisional: Amount = Side::ALL.into_iter().map(|debtor| state.get_provisional_amount(debtor)).sum();
+        let is_restoring = state.reservations.iter().any(|open| open.restored.get_amount() > Amount::ZERO);
+        if document.body == DocumentBody::Finalize && is_restoring {
+            notes += &format!(" A lift that has started may still restore up to {provisional}. No later lift can.");
+        }
+        notes
     }
 }

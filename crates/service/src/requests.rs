@@ -24,8 +24,21 @@ pub enum DocumentRequest {
     Dispute(HoldRequest),
     /// Ends this firm's dispute or announcement with that number.
     Release(ReleaseRequest),
-    /// Approves the peer's held invoice with that number.
-    Approval(ReleaseRequest),
+    /// Approves the peer's held or raised invoice with that number.
+    Approval(ApprovalRequest),
+}
+
+/// Names an invoice to approve. The invoice and `amount` identify an approval.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ApprovalRequest {
+    /// The trustline.
+    pub trustline_id: TrustlineId,
+    /// The number of the invoice.
+    pub number: String,
+    /// The most that may be set off of it from now on. Without it, the first approval of an invoice takes its open
+    /// amount, and each later one is a repeat.
+    pub amount: Option<Amount>,
 }
 
 /// Names a hold to end.
@@ -34,7 +47,7 @@ pub enum DocumentRequest {
 pub struct ReleaseRequest {
     /// The trustline.
     pub trustline_id: TrustlineId,
-    /// The number of the dispute, announcement or invoice.
+    /// The number of the dispute or announcement.
     pub number: String,
 }
 

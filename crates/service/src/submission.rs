@@ -68,7 +68,7 @@ impl Service {
         let (results, timing) = self.engine.submit_with_timing::<_, SubmitError>(list_submissions).await;
         let submitted = submitted.await.unwrap_or_default();
         if results.iter().all(|result| *result == Ok(DocumentState::Saved))
-            && submitted.iter().flatten().all(|(_, item)| item.document.get_kind() != DocumentKind::Hold)
+            && submitted.iter().flatten().all(|(_, item)| item.document.get_kind() == DocumentKind::Invoice)
         {
             // The usual answer needs no further turn of the engine.
             let receipt =

@@ -63,7 +63,13 @@ pub enum Command {
         limit: RaiseLimit,
     },
     /// Approve a supplier's invoice that exceeded the daily approval limit, or an increase of it
-    Approve(ReleaseArguments),
+    Approve {
+        #[command(flatten)]
+        invoice: ReleaseArguments,
+        /// The most that may be set off of it. A second approval of an invoice needs this
+        #[arg(long)]
+        amount: Option<Amount>,
+    },
     /// Keep all or part of a supplier's invoices, or of this firm's own, out of set-offs
     Dispute {
         #[command(flatten)]
@@ -162,7 +168,9 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             });
             issue_document(&payment.peer, &payment, request, limit)
         }
-        Command::Approve(release) => issue_document(&release.peer, &release, json!({"kind": "approval"}), keep_limit),
+        Command::Approve { invoice, amount } => {
+            issue_document(&invoice.peer, &invoice, json!({"kind": "approval", "amount": amount}), keep_limit)
+        }
         Command::Dispute { hold, direction } => {
             issue_document(&hold.peer, &hold, json!({"kind": "dispute", "direction": direction}), keep_limit)
         }

@@ -81,6 +81,8 @@ pub enum QueueReason {
     PeerUpgrade,
     /// The holders of the recovery record. Until half of them answer, a restart looks like the return of an old disk.
     Holders,
+    /// A document that the peer has queued, and that may lower or hold the same debt.
+    PeerDocument,
 }
 
 /// The result of an accepted document.
@@ -96,9 +98,13 @@ pub struct Receipt {
     /// What a queued document waits for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<QueueReason>,
-    /// What a saved dispute or announcement holds. For a dispute it may be less than its `amount`.
+    /// What a saved dispute or announcement holds. For a dispute it may be less than its `amount`, and it omits what
+    /// a set-off has taken out of the balance already.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub held_amount: Option<Amount>,
+    /// What lifts have cancelled or reserved of the account beyond the debt that is still clearable. It stays set off.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub set_off_amount: Option<Amount>,
     /// The result for people, unless the document is simply new and saved.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub message: Option<String>,
@@ -120,7 +126,8 @@ impl From<DocumentState> for Receipt {
 impl Receipt {
     /// Returns a receipt without details.
     pub fn new(state: SaveState, effect: RequestEffect) -> Self {
-        Self { state, effect, recorded_at: None, reason: None, held_amount: None, message: None, server_timing: None }
+        let (recorded_at, reason, held_amount, set_off_amount, message, server_timing) = Default::default();
+        Self { state, effect, recorded_at, reason, held_amount, set_off_amount, message, server_timing }
     }
 
     /// Returns the state that the core has reported.

@@ -1,7 +1,7 @@
 //! Reads and changes the open items for one entry, and keeps their totals.
 
 use super::{Item, ItemEvent, ItemId, ItemLimits, OpenItems, Position, Queue, Row, RowReader};
-use crate::{Amount, Date, EntryRules, History, Party, SetOffTerms, Side, Time};
+use crate::{Amount, Date, EntryRules, History, Party, SetOffTerms, Side, Sides, Time};
 
 /// The most invoices of one side that mature in one entry, which bounds its time and memory.
 const MAX_MATURING_COUNT: usize = 1024;
@@ -18,6 +18,7 @@ impl OpenItems {
         terms: SetOffTerms,
         read_stored: RowReader<'_>,
     ) -> Option<Item> {
+        let id = self.find_correction(creditor, id, read_stored).map_or(id, |invoice| invoice.id);
         let queues = [Queue::Held, Queue::Free, Queue::Waiting, Queue::Closed];
         let keys = queues.into_iter().map(|build_queue| (build_queue(creditor), id.get_due_position()));
         let mut keys = keys.chain([(Queue::Immature(creditor), id.get_maturity_position(terms))]);
@@ -43,6 +44,8 @@ pub(crate) struct Allocator<'a> {
     pub is_credit_note: bool,
     /// The date of the entry's payment or credit note, else its booking date.
     pub credit_date: Date,
+    /// By creditor: what lifts have taken or reserved of its claims, if those may include a credit.
+    pub lifted_claims: Sides<Amount>,
     /// The number of rows in the last read of the store.
     pub read_count: usize,
     /// The entry's author, against whose quota the scans count.
@@ -61,6 +64,7 @@ impl Allocator<'_> {
         invoice.is_immature = invoice.id.get_maturity(self.terms) > self.booked_at;
         self.history.record_event(ItemEvent::Added(&invoice));
         self.insert_item(&invoice);
+        self.apply_earlier_credits(&invoice);
     }
 
     /// Gives an invoice that opens the limits that earlier entries have set for its date, or for its number.
@@ -155,6 +159,11 @@ impl Allocator<'_> {
     /// Counts `row_count` rows against the daily quota of the entry's author.
     pub fn count_scanned_rows(&mut self, row_count: usize) {
         self.author.count_scanned_rows(row_count, self.booked_at.get_date());
+    }
+
+    /// Returns whether the entry may scan rows on which only the choice of an invoice or a report depends.
+    pub(super) fn allows_optional_scan(&self) -> bool {
+        self.rules >= EntryRules::Version11 && self.author.allows_optional_scan(self.booked_at.get_date())
     }
 
     /// Calls `visit` for each row of `queue`, which may change or delete that row.

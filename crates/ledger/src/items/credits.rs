@@ -1,7 +1,7 @@
 //! Which invoices a credit note or a payment pays.
 
 use super::holds::MAX_COVERED_INVOICES;
-use super::{Allocator, HoldId, Item, ItemEvent, ItemId, Position, Queue, Row};
+use super::{Allocator, Cause, HoldId, Item, ItemEvent, ItemId, Position, Queue, Row};
 use crate::{Amount, Date, EntryRules, Exclusion, HoldReason, Side, Source};
 
 /// What a credit note or a payment refers to.
@@ -24,7 +24,10 @@ impl Allocator<'_> {
     /// 3. what its announcement held,
     /// 4. the rest of the named invoices,
     /// 5. the unheld parts of all invoices,
-    /// 6. if it refers to nothing, the invoices that await approval, and up to version 3 also the held ones.
+    /// 6. if it refers to nothing, the invoices that await approval, and up to version 3 also the held ones,
+    /// 7. from version 11 on, the excluded invoices that are owed.
+    ///
+    /// From then on a payment also pays two kinds of excluded invoices before step 5. See [`Self::pay_likely_exclusions`].
     pub fn apply_credit(&mut self, creditor: Side, amount: Amount, target: &CreditTarget) {
         let mut credit = self.build_credit(creditor, amount);
         self.is_credit_note = target.reason == HoldReason::Dispute;
@@ -47,6 +50,9 @@ impl Allocator<'_> {
         for &id in &target.invoices {
             self.pay_invoice(&mut credit, id, |invoice| invoice.remainder);
         }
+        if target.reason == HoldReason::Payment {
+            self.pay_likely_exclusions(&mut credit, !target.invoices.is_empty() || target.announcement.is_some());
+        }
         if self.rules >= EntryRules::Version7 && target.reason == HoldReason::Payment && !target.invoices.is_empty() {
             self.finish_named_payment(creditor, &target.invoices, credit.remainder);
         }
@@ -57,6 +63,9 @@ impl Allocator<'_> {
                 _ => self.pay_unapproved_items(&mut credit),
             }
         }
+        for invoice in self.read_excluded_invoices(&credit) {
+            self.pay_invoice(&mut credit, invoice.id, Item::get_unheld_amount);
+        }
         self.add_credit(&credit);
         let (shares, listing_day) = reported.unwrap_or_default();
         for (old, share_amount) in shares {
@@ -66,6 +75,51 @@ impl Allocator<'_> {
             if is_reported {
                 self.change_invoice_limits(creditor, Some(old.id), |limits| report.lower_bounds(limits));
             }
+        }
+    }
+
+    /// Returns the excluded invoices that the rest of `credit` may pay, by due date.
+    fn read_excluded_invoices(&mut self, credit: &Item) -> Vec<Item> {
+        let creditor = credit.creditor.get_opposite();
+        let has_exclusions = self.items.find_account(creditor).is_some()
+            && self.items.sum_cause(creditor, Cause::Excluded).0 + self.items.held[creditor].0 > 0;
+        if credit.remainder == Amount::ZERO || !has_exclusions || !self.allows_optional_scan() {
+            return Vec::new();
+        }
+        let rows = self.read_rows(Queue::Held(creditor), Position::MIN, usize::MAX).into_iter();
+        let is_owed = |invoice: &Item| invoice.get_limits().exclusion.is_some_and(Exclusion::is_owed);
+        rows.filter_map(|(_, row)| row.into_item()).filter(is_owed).collect()
+    }
+
+    /// Pays the excluded invoices that the payment `credit` is most likely about. If it `is_named`, its excess repeats a
+    /// returned payment. Otherwise it is the receipt of one with its amount, if it exceeds all other invoices together.
+    fn pay_likely_exclusions(&mut self, credit: &mut Item, is_named: bool) {
+        let (creditor, amount) = (credit.creditor.get_opposite(), credit.remainder);
+        let excluded_amount = self.items.sum_cause(creditor, Cause::Excluded).0;
+        if !is_named && i128::from(amount.0) <= self.items.sum_claims(creditor).0 - excluded_amount {
+            return;
+        }
+        let is_likely = |invoice: &Item| match is_named {
+            true => invoice.get_limits().exclusion == Some(Exclusion::Returned),
+            false => invoice.get_unheld_amount() == amount,
+        };
+        for invoice in self.read_excluded_invoices(credit).into_iter().filter(is_likely) {
+            self.pay_invoice(credit, invoice.id, Item::get_unheld_amount);
+        }
+    }
+
+    /// Lets the unapplied credit pay a new `invoice` that records a refund, or that its payment may have preceded.
+    pub(super) fn apply_earlier_credits(&mut self, invoice: &Item) {
+        let is_payable = self.rules >= EntryRules::Version11
+            && matches!(invoice.get_limits().exclusion, Some(Exclusion::Returned | Exclusion::Late));
+        while is_payable
+            && self.get_unlifted_credit(invoice.creditor) > Amount::ZERO
+            && self.find_item(invoice.creditor, invoice.id).is_some_and(|item| item.remainder > Amount::ZERO)
+            && let Some(credit) = self.load_credit(invoice.creditor.get_opposite())
+        {
+            self.spend_credit(credit, |allocator, credit| {
+                allocator.pay_invoice(credit, invoice.id, |invoice| invoice.remainder)
+            });
         }
     }
 
@@ -117,13 +171,18 @@ impl Allocator<'_> {
     }
 
     fn load_applicable_credit(&mut self, side: Side) -> Option<Item> {
+        let credit = self.load_credit(side)?;
+        self.load_unheld_item(side.get_opposite(), None).map(|_| credit)
+    }
+
+    /// Returns the oldest credit that is owed to `side`, unless the source of its account applies none.
+    fn load_credit(&mut self, side: Side) -> Option<Item> {
         let queue = match self.items.get_source(side.get_opposite()) {
             Source::Typed => Queue::Free(side),
             Source::Bank => Queue::Credits(side),
             Source::Books => return None,
         };
-        let credit = self.load_item(queue, 0).filter(|item| item.id.is_credit())?;
-        self.load_unheld_item(side.get_opposite(), None).map(|_| credit)
+        self.load_item(queue, 0).filter(|item| item.id.is_credit())
     }
 
     pub(super) fn has_opposite_items(&self) -> bool {
@@ -133,12 +192,32 @@ impl Allocator<'_> {
     /// Lets the unapplied credits pay the oldest due invoices, except with the source `books`.
     pub fn apply_unapplied_credits(&mut self) {
         for side in Side::ALL {
-            while self.items.credit[side.get_opposite()].0 > 0
-                && let Some(mut credit) = self.load_applicable_credit(side)
+            while self.get_unlifted_credit(side.get_opposite()) > Amount::ZERO
+                && let Some(credit) = self.load_applicable_credit(side)
             {
-                self.update_item(&mut credit, Self::pay_unheld_items);
+                self.spend_credit(credit, Self::pay_unheld_items);
             }
         }
+    }
+
+    /// Returns the unapplied credit on the account of `creditor`, without the part that lifts have taken or reserved
+    /// because the debtor's other claims do not cover them.
+    pub fn get_unlifted_credit(&self, creditor: Side) -> Amount {
+        let (debtor, credit) = (creditor.get_opposite(), self.items.credit[creditor].get_amount());
+        if self.lifted_claims[debtor] == Amount::ZERO || self.items.get_source(creditor) != Source::Typed {
+            return credit;
+        }
+        (self.items.clearable[debtor].get_amount() - self.lifted_claims[debtor]).clamp(Amount::ZERO, credit)
+    }
+
+    /// Lets `pay` apply the part of the earlier `credit` that no lift needs.
+    fn spend_credit(&mut self, mut credit: Item, pay: impl FnOnce(&mut Self, &mut Item)) {
+        let lifted = (credit.remainder - self.get_unlifted_credit(credit.creditor.get_opposite())).max(Amount::ZERO);
+        self.update_item(&mut credit, |allocator, credit| {
+            credit.remainder -= lifted;
+            pay(allocator, credit);
+            credit.remainder += lifted;
+        });
     }
 
     pub(super) fn build_credit(&self, creditor: Side, amount: Amount) -> Item {

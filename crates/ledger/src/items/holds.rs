@@ -1,5 +1,7 @@
 //! Which parts of which invoices a hold covers.
 
+use std::collections::BTreeMap;
+
 use super::{Allocator, HoldId, HoldRow, Item, ItemEvent, ItemId, Queue, Row, Share};
 use crate::{Amount, EntryRules, HoldReason, Side};
 
@@ -122,6 +124,19 @@ impl Allocator<'_> {
     /// Returns what `hold` still covers.
     pub fn get_hold_amount(&self, hold: HoldId) -> Amount {
         self.find_shares(hold).into_iter().map(|(_, amount)| amount).sum()
+    }
+
+    /// Returns the sum of the parts of the remainders of the invoices of `creditor` that announcements cover.
+    pub fn sum_announced_parts(&mut self, creditor: Side) -> Amount {
+        let mut parts = BTreeMap::new();
+        self.scan_rows(Queue::Announcements(creditor), |allocator, _, row| {
+            let Row::Hold(HoldRow { invoices, .. }) = row else { return };
+            for invoice in invoices.into_iter().filter_map(|id| allocator.find_item(creditor, id)) {
+                let amount = invoice.sum_shares(|hold| hold.reason == HoldReason::Payment);
+                parts.insert(invoice.id.sequence, amount.min(invoice.remainder));
+            }
+        });
+        Amount::sum_capped(parts.into_values())
     }
 
     /// Ends `hold`, and returns the invoices that it covered with its share of each.

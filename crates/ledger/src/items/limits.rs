@@ -162,7 +162,9 @@ impl Item {
     pub fn get_unconfirmed_credit(&self) -> Amount {
         let limits = self.get_limits();
         let is_late = limits.exclusion == Some(Exclusion::Late);
-        if limits.is_unconfirmed || is_late { (self.ceiling - self.remainder).max(Amount::ZERO) } else { Amount::ZERO }
+        // No source states a return.
+        let is_unconfirmed = limits.is_unconfirmed && limits.exclusion != Some(Exclusion::Returned);
+        if is_unconfirmed || is_late { (self.ceiling - self.remainder).max(Amount::ZERO) } else { Amount::ZERO }
     }
 
     /// Returns what the debtor's holds take from the account's other invoices. A disputed debt may have moved to a new

@@ -11,6 +11,7 @@
 mod account;
 mod allocator;
 mod buffer;
+mod corrections;
 mod credits;
 mod holds;
 mod limits;
@@ -32,8 +33,7 @@ pub(crate) use holds::HoldPlan;
 pub use limits::{Cause, ItemLimits};
 pub use pending::PendingRecord;
 pub use reports::UnlistedAmounts;
-pub(crate) use row::SavedInvoice;
-pub use row::{HoldId, HoldRow, Item, ItemId, Position, Queue, Row, RowReader, Share};
+pub use row::{HoldId, HoldRow, Item, ItemId, Position, Queue, Row, RowReader, SavedInvoice, Share};
 pub use set_offs::SetOffPart;
 pub(crate) use set_offs::take_amount;
 pub use statements::StatedRow;

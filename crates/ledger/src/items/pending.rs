@@ -163,21 +163,15 @@ impl Allocator<'_> {
         });
     }
 
-    /// The creditor of a typed account need never post a day. Its latest credit then attests the days over
-    /// [`MAX_POSTED_AGE_DAYS`] before its date, which ends the debtor's debits, and its announcements beyond their invoices.
-    pub fn end_old_reports(&mut self, creditor: Side) {
+    /// The creditor of a typed account need never post a day. A credit then attests the days over
+    /// [`MAX_POSTED_AGE_DAYS`] before its `date`, which ends the debtor's debits, and its announcements beyond their invoices.
+    pub fn end_old_reports(&mut self, creditor: Side, date: Date) {
         let (debtor, today) = (creditor.get_opposite(), self.booked_at.get_date());
         let account = self.items.find_account(creditor).filter(|account| account.never_posts_days());
         let Some(account) = account.filter(|_| !self.author.is_scan_quota_used(today)) else { return };
-        let last_date = self.items.last_credit_dates[creditor];
-        let is_attested = |day: Date| Some(day.add_days(MAX_POSTED_AGE_DAYS)) < last_date;
+        let is_attested = |day: Date| day.add_days(MAX_POSTED_AGE_DAYS) < date;
         if account.pending_counts[debtor] > 0 {
-            self.scan_rows(Queue::Pending(creditor), |allocator, _, row| {
-                let record = row.into_pending_record().filter(|record| record.get_issuer() == debtor);
-                record
-                    .filter(|record| is_attested(record.credit.day))
-                    .inspect(|record| allocator.end_covered_record(record));
-            });
+            self.end_own_debits(creditor, date.add_days(-MAX_POSTED_AGE_DAYS - 1));
         }
         if self.items.excess_holds[creditor].0 > 0 {
             self.scan_rows(Queue::Announcements(creditor), |allocator, Position { sequence, .. }, row| {
@@ -186,6 +180,27 @@ impl Allocator<'_> {
                     allocator.trim_hold(hold);
                 }
             });
+        }
+    }
+
+    /// Ends the debtor's own debits on the account of `creditor` whose day is at most `last_day`. Before version 11 the
+    /// rows of later days count as scanned too.
+    pub(super) fn end_own_debits(&mut self, creditor: Side, last_day: Date) {
+        let end_debit = |allocator: &mut Self, _, row: Row| {
+            let record = row.into_pending_record().filter(|record| record.get_issuer() != creditor);
+            record
+                .filter(|record| record.credit.day <= last_day)
+                .inspect(|record| allocator.end_covered_record(record));
+        };
+        if self.rules < EntryRules::Version11 {
+            return self.scan_rows(Queue::Pending(creditor), end_debit);
+        }
+        let mut from = Position::MIN;
+        while let Some((position, row)) = self.read_rows(Queue::Pending(creditor), from, 1).pop()
+            && position.rank <= last_day.0
+        {
+            from = position.get_next();
+            end_debit(self, position, row);
         }
     }
 

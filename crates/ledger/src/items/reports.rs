@@ -1,7 +1,7 @@
 //! How a debtor's announcement or bank debit keeps bounding its invoices after an entry of the creditor has ended it,
 //! and how its list of payables keeps bounding them after later payments.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -142,6 +142,25 @@ impl Allocator<'_> {
             _ => allocator.items.changes.write_row((Queue::Unlisted(creditor), position), None),
         });
         amounts
+    }
+
+    /// Records that a row of the debtor's incomplete list of `day` bounds `invoice`.
+    pub fn add_payable_cap(&mut self, invoice: &Item, day: Date) {
+        if self.rules >= EntryRules::Version11 {
+            let position = Position { rank: day.min(self.booked_at.get_date()).0, sequence: invoice.id.sequence };
+            self.items.changes.write_row((Queue::PayableCaps(invoice.creditor), position), Some(Row::PayableCap));
+        }
+    }
+
+    /// Deletes the rows of [`Self::add_payable_cap`] from before `listed_day`. Returns the sequence numbers of the invoices
+    /// of the others, which may be newer than the list of payables through that day.
+    pub(super) fn review_payable_caps(&mut self, creditor: Side, listed_day: Date) -> BTreeSet<u64> {
+        let (queue, mut sequences) = (Queue::PayableCaps(creditor), BTreeSet::new());
+        self.scan_rows(queue, |allocator, position, _| match position.rank < listed_day.0 {
+            true => allocator.items.changes.write_row((queue, position), None),
+            false => _ = sequences.insert(position.sequence),
+        });
+        sequences
     }
 
     /// Returns what the last complete list of payables may lack of `invoice`.

@@ -56,6 +56,10 @@ pub enum Queue {
     Reported(Side),
     /// The invoices with ended reports or decreases that the last list of payables may lack, in the order of the log.
     Unlisted(Side),
+    /// The invoices whose dates or totals are corrected, in the order of the log.
+    Corrected(Side),
+    /// The invoices that a row of the debtor's incomplete list bounds, by the day of its import.
+    PayableCaps(Side),
 }
 
 impl Queue {
@@ -90,6 +94,8 @@ impl Queue {
             Self::Announced(creditor) => (16, creditor),
             Self::Reported(creditor) => (17, creditor),
             Self::Unlisted(creditor) => (18, creditor),
+            Self::Corrected(creditor) => (19, creditor),
+            Self::PayableCaps(creditor) => (20, creditor),
         };
         kind * 2 + creditor as u8
     }
@@ -157,6 +163,10 @@ pub enum Row {
     Reported(Amount),
     /// What the last list of payables may lack of an invoice.
     Unlisted(UnlistedAmounts),
+    /// An invoice after its last correction.
+    Corrected(SavedInvoice),
+    /// A row of [`Queue::PayableCaps`], whose position has all of its content.
+    PayableCap,
 }
 
 impl Row {
@@ -181,19 +191,22 @@ pub struct HoldRow {
     pub derived: Option<(String, HoldReason)>,
 }
 
-/// An invoice as its entry has it.
+/// An invoice as its entry or its last correction has it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct SavedInvoice {
+pub struct SavedInvoice {
+    /// Its identity.
     pub id: ItemId,
+    /// Its total.
     pub amount: Amount,
+    /// Its issue date, else its booking date.
     pub issue_date: Date,
-    has_due_date: bool,
+    pub(super) has_due_date: bool,
     is_imported: bool,
 }
 
 impl SavedInvoice {
     /// Returns the invoice of the entry with `sequence` and `booked_at`, if `document` is one.
-    pub fn from_document(sequence: u64, booked_at: Time, document: &Document) -> Option<Self> {
+    pub(crate) fn from_document(sequence: u64, booked_at: Time, document: &Document) -> Option<Self> {
         let InvoiceFields { amount, issue_date, due_date } = document.get_invoice()?;
         let issue_date = issue_date.unwrap_or(booked_at.get_date());
         let booking_minute = (booked_at.0 + MICROSECONDS_PER_MINUTE - 1).div_euclid(MICROSECONDS_PER_MINUTE) as i32;
@@ -202,8 +215,13 @@ impl SavedInvoice {
         Some(Self { id, amount, issue_date, has_due_date: due_date.is_some(), is_imported })
     }
 
+    /// Returns its due date, if it has one.
+    pub fn get_due_date(self) -> Option<Date> {
+        self.has_due_date.then_some(self.id.due_date)
+    }
+
     /// Returns the item of which nothing is paid.
-    pub fn to_item(self, creditor: Side) -> Item {
+    pub(crate) fn to_item(self, creditor: Side) -> Item {
         let Self { id, amount, issue_date, has_due_date, is_imported } = self;
         let mut item = Item { issue_date, has_due_date, ..Item::new(id, creditor, amount) };
         item.change_limits(|limits| limits.is_imported = is_imported);
@@ -211,8 +229,9 @@ impl SavedInvoice {
     }
 }
 
-/// The constant fields of an [`Item`], from which its position in each queue follows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The fields of an [`Item`] from which its position in each queue follows. Only a correction changes any, and the ids
+/// from before and after it are equal.
+#[derive(Clone, Copy, Debug, Eq, Serialize, Deserialize)]
 pub struct ItemId {
     /// The sequence number of its entry.
     pub sequence: u64,
@@ -220,6 +239,12 @@ pub struct ItemId {
     pub(super) due_date: Date,
     /// The booking time in minutes, rounded up so that invoices mature in groups.
     booking_minute: i32,
+}
+
+impl PartialEq for ItemId {
+    fn eq(&self, other: &Self) -> bool {
+        self.sequence == other.sequence
+    }
 }
 
 impl ItemId {

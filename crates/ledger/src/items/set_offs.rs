@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Allocator, Cause, Item, ItemEvent, OpenItems, Position, Queue, Row, RowReader};
-use crate::{Amount, Date, EntryRules, Side, Sides};
+use crate::{Amount, Date, EntryRules, HoldReason, Side, Sides};
 
 /// The most parts in one row of the index. A buffered row is written with each commit of its trustline.
 const MAX_ROW_PARTS: usize = 64;
-/// The rows that are read for a payment of a closed invoice. It bounds the time of one that names an old invoice.
+/// The rows that are read for a payment of a closed invoice, unless [`Allocator::allows_optional_scan`].
 const MAX_RECENT_ROWS: usize = 128;
 /// The position of a row has the sequence number of its entry above this many bits.
 const ROW_INDEX_BITS: u32 = 24;
@@ -53,7 +53,8 @@ impl OpenItems {
 
 impl Allocator<'_> {
     /// Applies the final `amount` of lifts of the debt to `creditor`. It pays the clearable invoices, then those
-    /// outside their windows, which may have closed since the lifts, and then the immature ones.
+    /// outside their windows, which may have closed since the lifts, and then the immature ones. From version 11 on
+    /// the parts of [`get_former_backing`] follow.
     pub fn apply_lift(&mut self, creditor: Side, amount: Amount) {
         if self.rules >= EntryRules::Version7 {
             self.history.record_event(ItemEvent::Finalized { creditor, amount });
@@ -71,10 +72,21 @@ impl Allocator<'_> {
                 self.set_off_item(Some(self.sequence), item, amount, &mut parts);
             }
         }
+        if credit.remainder > Amount::ZERO && self.rules >= EntryRules::Version11 {
+            let mut invoices = self.read_invoices(creditor);
+            invoices.sort_unstable_by_key(|invoice| invoice.id.get_due_position());
+            for invoice in invoices {
+                let amount = take_amount(&mut credit.remainder, get_former_backing(&invoice));
+                self.set_off_item(Some(self.sequence), invoice, amount, &mut parts);
+            }
+        }
         if credit.remainder > Amount::ZERO {
             parts[creditor].push(SetOffPart { invoice: None, amount: credit.remainder, paid_twice: Amount::ZERO });
-            // The debt that backed this part has been paid or credited since its lift, unless it is held.
-            let held_amount = self.items.held[creditor].get_amount();
+            // The debt that backed this part has been paid or credited since its lift, unless it is held or excluded.
+            let mut held_amount = self.items.held[creditor].get_amount();
+            if self.rules >= EntryRules::Version11 {
+                held_amount += self.items.sum_cause(creditor, Cause::Excluded).get_amount();
+            }
             self.items.paid_set_off_amounts[creditor] += (credit.remainder - held_amount).max(Amount::ZERO);
             self.items.set_off_amounts[creditor] += credit.remainder;
             let account = self.items.accounts[creditor].as_mut();
@@ -139,10 +151,14 @@ impl Allocator<'_> {
         self.read_set_off_rows(creditor, sequence, usize::MAX).into_iter().flat_map(|(_, parts)| parts)
     }
 
+    fn get_row_limit(&self) -> usize {
+        if self.allows_optional_scan() { usize::MAX } else { MAX_RECENT_ROWS }
+    }
+
     /// Returns what the first set-offs after the invoice with `sequence` have paid of it.
     pub(super) fn sum_recent_set_offs(&mut self, creditor: Side, sequence: u64) -> Amount {
         let parts =
-            self.read_set_off_rows(creditor, sequence, MAX_RECENT_ROWS).into_iter().flat_map(|(_, parts)| parts);
+            self.read_set_off_rows(creditor, sequence, self.get_row_limit()).into_iter().flat_map(|(_, parts)| parts);
         parts.filter(|part| part.invoice.is_some_and(|(invoice, _)| invoice == sequence)).map(|part| part.amount).sum()
     }
 
@@ -176,10 +192,23 @@ impl Allocator<'_> {
     /// Records that a transfer has paid `excess` more of the named `invoices` than set-offs had left of them.
     pub(super) fn mark_overpaid_invoices(&mut self, creditor: Side, invoices: &[u64], mut excess: Amount) {
         let Some(&first) = invoices.iter().min().filter(|_| excess > Amount::ZERO) else { return };
-        self.mark_paid_twice(creditor, (first, MAX_RECENT_ROWS), |invoice, amount| {
+        self.mark_paid_twice(creditor, (first, self.get_row_limit()), |invoice, amount| {
             if invoices.contains(&invoice) { take_amount(&mut excess, amount) } else { Amount::ZERO }
         });
     }
+}
+
+/// Returns the part of `invoice` that is owed and may have backed a lift, although it is not clearable now: a change of the
+/// source has made it unconfirmed, or it is held by an announcement whose money the source has taken off already.
+fn get_former_backing(invoice: &Item) -> Amount {
+    let (mut invoice, mut decrease) = (invoice.clone(), invoice.get_limits().unmatched_decrease);
+    for share in invoice.shares.iter_mut().filter(|share| share.hold.reason == HoldReason::Payment) {
+        share.amount -= take_amount(&mut decrease, share.amount);
+    }
+    if invoice.get_unconfirmed_credit() == Amount::ZERO {
+        invoice.change_limits(|limits| limits.is_unconfirmed = false);
+    }
+    invoice.sum_parts_from(Cause::OutsideWindow)
 }
 
 /// Takes up to `limit` out of `amount`, and returns what it has taken.

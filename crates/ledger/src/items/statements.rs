@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::account::MAX_TRANSFER_DAYS;
 use super::{Allocator, Item, ItemEvent, Position, Queue, Row, SavedInvoice, Total, take_amount};
-use crate::{Amount, Exclusion, Side, Source, StatementHeader, StatementRow};
+use crate::{Amount, EntryRules, Exclusion, Side, Source, StatementHeader, StatementRow};
 
 /// A row of a side's last statement.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,19 +103,32 @@ impl Allocator<'_> {
         let account = self.items.get_account_mut(creditor);
         (account.statements[creditor.get_opposite()], account.payables_credit) = (Some(header), statement.credit);
         self.review_own_debits(creditor);
+        // The list has the debtor's own reports of its earlier days, and bounds their invoices from here on.
+        let ends_reports = self.rules >= EntryRules::Version11;
+        if ends_reports {
+            self.end_own_debits(creditor, header.posted_through.add_days(MAX_TRANSFER_DAYS - 1));
+        }
+        let capped_sequences = self.review_payable_caps(creditor, header.posted_through);
         let unlisted_amounts = self.review_unlisted_amounts(creditor, header.posted_through);
         self.update_invoices(creditor, |invoice| {
             let unlisted_amount = unlisted_amounts.get(&invoice.id.sequence).copied().unwrap_or_default();
             let payable =
                 statement.get_open_amount(invoice, &header).map(|open| (open - unlisted_amount).max(Amount::ZERO));
-            invoice.change_limits(|limits| limits.payable = payable);
+            let is_capped = capped_sequences.contains(&invoice.id.sequence);
+            let has_reports = ends_reports && payable.is_some() && unlisted_amount == Amount::ZERO;
+            invoice.change_limits(|limits| {
+                limits.payable = payable.into_iter().chain(limits.payable.filter(|_| is_capped)).min();
+                limits.debited = if has_reports { Amount::ZERO } else { limits.debited };
+            });
         });
     }
 
-    /// Returns what the set-offs after the entry `sequence` have paid of `invoice`, which is open as `item`.
+    /// Returns what the set-offs after the entry `sequence` have paid of `invoice`, which is open as `item`. Beyond the
+    /// author's quota of scans, it returns what all set-offs have paid.
     pub fn sum_later_set_offs(&mut self, invoice: &SavedInvoice, item: &Item, sequence: u64) -> Amount {
         let total = invoice.amount - item.ceiling;
-        if total == Amount::ZERO || sequence <= invoice.id.sequence {
+        let is_scan_refused = self.rules >= EntryRules::Version11 && !self.allows_optional_scan();
+        if total == Amount::ZERO || sequence <= invoice.id.sequence || is_scan_refused {
             return total;
         }
         self.sum_set_offs(item.creditor, sequence).remove(&invoice.id.sequence).unwrap_or_default()
@@ -124,7 +138,9 @@ impl Allocator<'_> {
     pub(super) fn get_ceiling(&mut self, creditor: Side, invoice: &SavedInvoice) -> Amount {
         match self.find_item(creditor, invoice.id) {
             Some(item) => item.ceiling,
-            None => invoice.amount - self.sum_recent_set_offs(creditor, invoice.id.sequence),
+            None => {
+                self.get_corrected(creditor, *invoice).amount - self.sum_recent_set_offs(creditor, invoice.id.sequence)
+            }
         }
     }
 
@@ -178,6 +194,7 @@ impl Allocator<'_> {
         let Some((first, ..)) = rows.first() else { return Vec::new() };
         let set_offs = self.sum_set_offs(creditor, first.id.sequence);
         let build_item = |&(invoice, position, _): &(SavedInvoice, Position, Amount)| {
+            let invoice = self.get_corrected(creditor, invoice);
             let ceiling = invoice.amount - set_offs.get(&invoice.id.sequence).copied().unwrap_or_default();
             let closed = Item { remainder: Amount::ZERO, ceiling, ..invoice.to_item(creditor) };
             // Only an excluded invoice has a row. It counts in no total, so its limits may change here.

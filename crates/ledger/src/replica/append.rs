@@ -26,7 +26,8 @@ pub(super) fn select_rules(ledger_version: u16) -> EntryRules {
         7 => EntryRules::Version7,
         8 => EntryRules::Version8,
         9 => EntryRules::Version9,
-        10.. => EntryRules::Version10,
+        10 => EntryRules::Version10,
+        11.. => EntryRules::Version11,
     }
 }
 

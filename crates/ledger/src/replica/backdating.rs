@@ -3,7 +3,10 @@
 //! The delay counts from an invoice's booking time, which follows the slower clock of the two ends. Once that clock is
 //! corrected, the log's rule would mature the invoice early. So the sequencer records how far such invoices were
 //! behind the later clock, and allows no set-off on the trustline while one of them is mature only by that error.
-//! It allows none either while due dates would be compared with a booking date that neither clock has reached.
+//! An invoice that reaches the follower late, after a sleep or an outage, gets such a record too.
+//!
+//! It allows none either while due dates would be compared with a booking date that neither clock has reached, or while
+//! only the slower clock leaves a clearing window open.
 
 use std::time::Duration;
 
@@ -55,6 +58,14 @@ impl Replica {
         let _interval_has_note = self.append_entry(self.build_entry(Origin::Sequencer, note, clocks), effects);
     }
 
+    /// Records an invoice of the tail, booked at `booked_at`, that the follower has acknowledged now. Its delay counts from
+    /// when both ends have it. The record of a lag between the clocks exists since its entry.
+    pub(super) fn note_late_invoice(&mut self, booked_at: Time, clocks: Clocks) {
+        if clocks.booking_time - booked_at > MAX_IGNORED_LAG && !self.get_delay().is_zero() {
+            self.record_backdating(booked_at, clocks.later_time);
+        }
+    }
+
     /// Records the invoices that `entry` notes, if it is such a note. The sequencer has fetched it from the follower.
     pub(super) fn restore_backdating(&mut self, entry: &Entry) {
         if let (Origin::Sequencer, Operation::Document(document)) = (entry.origin, &entry.operation)
@@ -91,6 +102,8 @@ impl Replica {
         let lead = state.booked_at.get_date().get_start() - clocks.later_time;
         let mut pause = Some(lead).filter(|lead| !lead.is_zero() && state.get_set_off_terms().after_due_date);
         let (delay, booking_time) = (self.get_delay(), clocks.booking_time.max(self.get_latest_state().booked_at));
+        let expiry_time = state.get_expiry_time().filter(|time| booking_time < *time && *time <= clocks.later_time);
+        pause = pause.max(expiry_time.map(|time| time - booking_time));
         let mut records = self.record.backdated_invoices.clone();
         records.retain_mut(|record| {
             // While the lag lasts, booking times advance at the right rate.

@@ -349,6 +349,10 @@ impl Replica {
                 (self.precedence.received, self.set_off_retry) = (precedence, None);
                 Ok(())
             }
+            (_, _, LedgerMessage::HoldQueued(is_queued)) => {
+                self.set_peer_hold(is_queued);
+                Ok(())
+            }
             (Follower, Phase::CatchingUp, LedgerMessage::Entries { entries, .. }) if self.is_hashing() => {
                 self.hash_entries(&entries, effects)
             }

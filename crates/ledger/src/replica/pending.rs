@@ -35,6 +35,8 @@ pub enum WaitReason {
     Upgrade,
     /// The holders of the recovery record, which have yet to answer or to store its refusal.
     Holders,
+    /// A document that the peer has queued, and that may lower or hold the same debt.
+    PeerHold,
 }
 
 /// Why a document is not withdrawn.
@@ -108,6 +110,8 @@ impl Replica {
             WaitReason::Connection
         } else if self.outbox.awaits_holders(position) {
             WaitReason::Holders
+        } else if pending.is_blocked && self.waits_for_peer_hold(pending.get_document()) {
+            WaitReason::PeerHold
         } else if !pending.is_blocked {
             WaitReason::Answer
         } else if self.record.state.parties[self.side.get_opposite()].has_opened() {

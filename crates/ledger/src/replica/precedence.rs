@@ -3,6 +3,7 @@
 //! | Queued at either end | Precedes |
 //! |---|---|
 //! | A *hold*: any document that takes debt out of set-offs | New reservations and `SetOff` entries |
+//! | Such a hold that finalizes no provisional amount | The other end's announcements and `Finalize` |
 //! | An invoice that waits for reservations | New restores |
 //! | A *change of terms*: limits, set-off terms or a closure | The other end's documents |
 //!
@@ -13,7 +14,10 @@ use serde::{Deserialize, Serialize};
 use super::outbox::PendingDocument;
 use super::restriction::Restriction;
 use super::{Phase, Replica};
-use crate::{Effects, LedgerEffect, LedgerMessage, Side, Sides};
+use crate::{Document, DocumentBody, Effects, HoldReason, LedgerEffect, LedgerMessage, Side, Sides};
+
+/// The first ledger version with [`LedgerMessage::HoldQueued`].
+const HOLD_REPORT_VERSION: u16 = 11;
 
 /// What one end has queued that the other end's entries must follow.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,10 +35,18 @@ pub struct Precedence {
 pub(super) struct PrecedenceExchange {
     sent: Precedence,
     pub received: Precedence,
+    /// The last [`LedgerMessage::HoldQueued`] in each direction.
+    has_sent_hold: bool,
+    has_received_hold: bool,
     /// The ledger version is agreed, so this end knows which report the peer can decode.
     pub has_version: bool,
     /// The follower's [`LedgerMessage::Hello`] waits for that, because the sequencer may append as soon as it has it.
     is_hello_delayed: bool,
+}
+
+/// Returns whether `document` makes provisional amounts final, which pays invoices.
+fn is_finalizing(document: &Document) -> bool {
+    matches!(document.body, DocumentBody::Finalize | DocumentBody::Hold { reason: HoldReason::Payment, .. })
 }
 
 impl PendingDocument {
@@ -48,6 +60,28 @@ impl Replica {
     /// Returns whether a hold of this node is blocked or queued.
     pub fn has_delayed_hold(&self) -> bool {
         self.outbox.list_restrictions(Restriction::Hold, 0).any(|(_, pending)| pending.is_delayed_hold())
+    }
+
+    /// Returns whether the peer's finalizing documents must wait. They wait only for documents that never wait for them.
+    fn has_preceding_hold(&self) -> bool {
+        let mut holds = self.outbox.list_restrictions(Restriction::Hold, 0);
+        holds.any(|(_, pending)| pending.is_delayed_hold() && !is_finalizing(pending.get_document()))
+    }
+
+    /// Returns whether the connected peer has queued a document that may lower or hold a debt.
+    pub fn has_peer_hold(&self) -> bool {
+        self.precedence.has_received_hold
+    }
+
+    /// Returns whether `document` must follow such a document of the peer.
+    pub(super) fn waits_for_peer_hold(&self, document: &Document) -> bool {
+        self.has_peer_hold() && is_finalizing(document)
+    }
+
+    /// Handles [`LedgerMessage::HoldQueued`].
+    pub(super) fn set_peer_hold(&mut self, is_queued: bool) {
+        self.precedence.has_received_hold = is_queued;
+        self.outbox.unblock_documents();
     }
 
     /// Returns whether the peer's release lacks the explicit set-off, so that it cannot wait for this node's holds.
@@ -104,6 +138,7 @@ impl Replica {
         }
         let may_have_report = !self.record.state.has_version_7_rules()
             || self.build_precedence() != Precedence::default()
+            || self.has_preceding_hold()
             || !self.record.refused_proposals.is_empty();
         self.precedence.is_hello_delayed = may_have_report && !self.precedence.has_version;
         if self.precedence.is_hello_delayed {
@@ -127,6 +162,10 @@ impl Replica {
             let precedence = self.build_precedence();
             if std::mem::replace(&mut self.precedence.sent, precedence) != precedence {
                 self.send_message(LedgerMessage::Precedence(precedence), effects);
+            }
+            let has_hold = self.record.ledger_version >= HOLD_REPORT_VERSION && self.has_preceding_hold();
+            if std::mem::replace(&mut self.precedence.has_sent_hold, has_hold) != has_hold {
+                self.send_message(LedgerMessage::HoldQueued(has_hold), effects);
             }
         }
     }

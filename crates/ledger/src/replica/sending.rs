@@ -84,6 +84,7 @@ impl Replica {
                 self.queue_document(position, clocks, effects);
             } else if depends_on_log(document) && self.waits_for_opening(position)
                 || self.follows_blocked_document(position, document)
+                || self.waits_for_peer_hold(document)
                 || self.names_earlier_document(position, document, |named| named.is_blocked || named.is_paused)
             {
                 self.outbox.mark_sent(position);
@@ -121,6 +122,7 @@ impl Replica {
         list_proposed().next().is_some()
             && (options.has_default_amount
                 || options.has_default_direction
+                || list_proposed().any(|proposed| proposed.shares_announcement(document))
                 // A credit may be proposed again, and then raise the limit.
                 || (document.get_settings().iter().any(|setting| matches!(setting, Setting::AcceptedLimit(_)))
                     && list_proposed().any(|proposed| get_credit(proposed).is_some()))
@@ -208,16 +210,16 @@ impl Replica {
         }
     }
 
-    /// Returns the `accepted_limit` that this node needs for `document`, if the current one would refuse it.
+    /// Returns the `accepted_limit` that this node needs for `document`, if the current one has no room for it.
     ///
     /// It uses this node's own log. The figures in a rejection may come from the peer, which must not choose the limit.
     fn find_required_limit(&self, document: &Document, effects: &dyn Effects) -> Option<Amount> {
         let state = self.get_latest_state();
-        let debt = state.get_debt(self.side) + get_credit(document)?;
+        let debt = state.get_debt(self.side) + state.get_over_limit_amount(self.side) + get_credit(document)?;
         let is_required = debt > state.parties[self.side].terms.accepted_limit
             && matches!(
                 self.try_document(state, document, &mut self.get_history(effects)),
-                Err(Rejection::OverLimit { .. })
+                Ok(()) | Err(Rejection::OverLimit { .. })
             );
         is_required.then_some(debt)
     }

@@ -309,6 +309,9 @@ impl Replica {
         if self.tail.is_empty() {
             (self.tail, self.tail_state) = (VecDeque::new(), None);
         }
+        if matches!(&entry.stored.entry.operation, Operation::Document(document) if document.get_invoice().is_some()) {
+            self.note_late_invoice(entry.stored.entry.booked_at, clocks);
+        }
         self.handle_confirmed(&entry.stored, applied, clocks, effects);
     }
 }

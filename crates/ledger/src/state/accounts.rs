@@ -4,8 +4,8 @@ use super::Rejection;
 use super::documents::{DocumentRules, find_invoice};
 use crate::items::{Item, SavedInvoice};
 use crate::{
-    Amount, CreditOrigin, Date, Document, DocumentBody, DocumentKey, DocumentKind, Exclusion, ItemLimits, ItemList,
-    PendingCredit, PendingRecord, Side, Source,
+    Amount, CreditOrigin, Date, Document, DocumentBody, DocumentKey, DocumentKind, EntryRules, Exclusion, ItemLimits,
+    ItemList, PendingCredit, PendingRecord, Side, Source,
 };
 
 /// The most open pending credits and questions of one side on one account.
@@ -58,13 +58,8 @@ impl DocumentRules<'_> {
 
     pub(super) fn apply_pending_credit(&mut self, credit: &PendingCredit) -> Result<(), Rejection> {
         let (creditor, number) = (credit.origin.get_creditor(self.issuer), &self.document.number);
-        let kind = match credit.origin {
-            CreditOrigin::UnclearDebit => DocumentKind::Invoice,
-            CreditOrigin::CreditNote => DocumentKind::CreditNote,
-            _ => DocumentKind::Payment,
-        };
         // The document that records it may have passed it in the outbox.
-        let key = DocumentKey { issuer: creditor, kind, number: number.clone() };
+        let key = DocumentKey { issuer: creditor, kind: credit.origin.get_recording_kind(), number: number.clone() };
         if creditor == self.issuer && self.history.find_document(&key).is_some() {
             return Err(Rejection::Covered);
         }
@@ -100,9 +95,11 @@ impl DocumentRules<'_> {
     pub(super) fn find_recorded_credit(&mut self, is_debit: bool) -> Option<PendingRecord> {
         self.state.items.find_account(self.issuer).filter(|account| account.pending_counts[self.issuer] > 0)?;
         let record = self.find_pending_record()?;
-        record.filter(|record| {
-            record.creditor == self.issuer && (record.credit.origin == CreditOrigin::UnclearDebit) == is_debit
-        })
+        let is_recorded = |origin: CreditOrigin| match self.entry.rules >= EntryRules::Version11 {
+            true => origin.get_recording_kind() == self.document.get_kind(),
+            false => (origin == CreditOrigin::UnclearDebit) == is_debit,
+        };
+        record.filter(|record| record.creditor == self.issuer && is_recorded(record.credit.origin))
     }
 
     pub(super) fn apply_cap(&mut self, list: ItemList, number: &str, open: Amount, day: Date) -> Result<(), Rejection> {
@@ -111,6 +108,7 @@ impl DocumentRules<'_> {
         let statement = self.state.items.find_account(creditor).and_then(|account| account.statements[issuer]);
         let mut allocator = self.get_allocator();
         let Some(item) = allocator.find_item(creditor, invoice.id) else { return Ok(()) };
+        let invoice = allocator.get_corrected(creditor, invoice);
         let set_offs =
             allocator.sum_later_set_offs(&invoice, &item, statement.map_or(0, |header| header.set_offs_through));
         let unlisted_amount = (list == ItemList::Payables).then(|| allocator.get_unlisted_amount(&item));
@@ -119,6 +117,34 @@ impl DocumentRules<'_> {
             ItemList::Receivables => limits.add_cap(amount, day),
             ItemList::Payables => limits.payable = Some(limits.payable.map_or(amount, |payable| payable.min(amount))),
         });
+        if list == ItemList::Payables {
+            allocator.add_payable_cap(&item, day);
+        }
+        Ok(())
+    }
+
+    /// From version 11 on, the exclusion of a closed invoice is refused: its issuer probably means another one.
+    pub(super) fn apply_exclusion(&mut self, number: &str, exclusion: Option<Exclusion>) -> Result<(), Rejection> {
+        let (creditor, id) = (self.issuer, find_invoice(self.history, self.issuer, number)?.0.id);
+        let is_closed = self.get_allocator().find_item(creditor, id).is_none_or(|item| item.remainder == Amount::ZERO);
+        if is_closed && exclusion.is_some() && self.entry.rules >= EntryRules::Version11 {
+            return Err(Rejection::Invalid(format!(
+                "invoice {number:?} is paid or set off, so nothing is left to exclude; a number that a later year has \
+                 used again is saved with that year, as in \"17 (2027)\""
+            )));
+        }
+        self.apply_limits(creditor, number, |limits| limits.exclusion = exclusion)
+    }
+
+    pub(super) fn apply_correction(
+        &mut self,
+        number: &str,
+        total: Amount,
+        issue_date: Date,
+        due_date: Option<Date>,
+    ) -> Result<(), Rejection> {
+        let (creditor, invoice) = (self.issuer, find_invoice(self.history, self.issuer, number)?.0);
+        self.get_allocator().correct_invoice(creditor, invoice, total, issue_date, due_date);
         Ok(())
     }
 
@@ -139,20 +165,31 @@ impl DocumentRules<'_> {
     pub(super) fn build_invoice(&self, invoice: SavedInvoice, is_answer: bool) -> Result<Item, Rejection> {
         let (mut item, issue_date) = (invoice.to_item(self.issuer), Some(invoice.issue_date));
         let account = self.state.items.find_account(self.issuer).filter(|_| !is_answer);
+        let is_version_11 = self.entry.rules >= EntryRules::Version11;
+        // The last day whose payments an earlier or the current source has had without this invoice.
+        let mut skipped_day = account.and_then(|account| match account.source {
+            Source::Bank => account.posted_through,
+            Source::Books => account.required_day.filter(|day| is_version_11 && Some(*day) > account.posted_through),
+            Source::Typed => None,
+        });
         if let DocumentBody::ImportedInvoice { is_listed, open, exclusion, .. } = self.document.body {
             let statement_day = account.and_then(|account| account.get_statement_day(self.issuer));
             let cap = match statement_day.filter(|day| invoice.issue_date <= *day) {
-                Some(_) if !is_listed => return Err(Rejection::Covered),
                 // The last statement omitted it, and another file through the same day may be the older one.
-                Some(day) => Some((Amount::ZERO, day)),
-                None => open.map(|open| (open, self.entry.booked_at.get_date())),
+                Some(day) if is_listed => Some((Amount::ZERO, day)),
+                // Only with the source books would a later statement add it.
+                Some(_) if !is_version_11 || self.state.items.get_source(self.issuer) == Source::Books => {
+                    return Err(Rejection::Covered);
+                }
+                _ => open.map(|open| (open, self.entry.booked_at.get_date())),
             };
             item.change_limits(|limits| (limits.cap, limits.exclusion) = (cap, exclusion));
             if is_listed {
                 return Ok(item);
             }
+            skipped_day = skipped_day.max(statement_day);
         }
-        if account.is_some_and(|account| account.source == Source::Bank && issue_date <= account.posted_through) {
+        if issue_date <= skipped_day {
             item.change_limits(|limits| limits.exclusion = limits.exclusion.or(Some(Exclusion::Late)));
         }
         Ok(item)

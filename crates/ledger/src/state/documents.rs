@@ -1,11 +1,10 @@
 //! The rules for each kind of document. Each checks everything before it changes anything.
 
 use super::{Applied, Rejection, TrustlineState};
-use crate::history::Observed;
 use crate::items::{Allocator, CreditTarget, HoldId, HoldPlan, ItemId, SavedInvoice, Total};
 use crate::{
-    Amount, Document, DocumentBody, DocumentKey, DocumentKind, Entry, EntryRules, History, HoldReason, Profile,
-    ReleaseTarget, SetOffTerms, Setting, Side,
+    Amount, Document, DocumentBody, DocumentKey, DocumentKind, Entry, EntryRules, Exclusion, History, HoldReason,
+    Profile, ReleaseTarget, SetOffTerms, Setting, Side,
 };
 
 /// A change of when invoices mature sorts all open invoices again, so a peer must not repeat it at will.
@@ -49,8 +48,9 @@ impl DocumentRules<'_> {
             DocumentBody::Dismissal => self.apply_dismissal()?,
             DocumentBody::PostedThrough { day, first_day } => self.apply_posted_day(day, first_day)?,
             DocumentBody::Cap { list, ref invoice, open, day } => self.apply_cap(list, invoice, open, day)?,
-            DocumentBody::Exclude { ref invoice, exclusion } => {
-                self.apply_limits(issuer, invoice, |limits| limits.exclusion = exclusion)?;
+            DocumentBody::Exclude { ref invoice, exclusion } => self.apply_exclusion(invoice, exclusion)?,
+            DocumentBody::Correction { ref invoice, total, issue_date, due_date } => {
+                self.apply_correction(invoice, total, issue_date, due_date)?
             }
             DocumentBody::ApproveIncrease { ref invoice, amount } => {
                 self.apply_limits(issuer.get_opposite(), invoice, |limits| {
@@ -71,10 +71,8 @@ impl DocumentRules<'_> {
         let may_scan = match &self.document.body {
             DocumentBody::Amend(settings) => settings.iter().any(|setting| matches!(setting, Setting::PaymentRun(_))),
             DocumentBody::Statement(part) => part.part_index == 0,
-            body => matches!(
-                body,
-                DocumentBody::Source { .. } | DocumentBody::PostedThrough { .. } | DocumentBody::Cap { .. }
-            ),
+            DocumentBody::Cap { .. } => self.entry.rules < EntryRules::Version11,
+            body => matches!(body, DocumentBody::Source { .. } | DocumentBody::PostedThrough { .. }),
         };
         if may_scan && self.state.parties[self.issuer].is_scan_quota_used(self.entry.booked_at.get_date()) {
             return Err(Rejection::Invalid("this firm's statements have read too many rows on this UTC day".into()));
@@ -127,15 +125,20 @@ impl DocumentRules<'_> {
     fn apply_invoice(&mut self) -> Result<bool, Rejection> {
         let (debtor, booked_at, number) = (self.issuer.get_opposite(), self.entry.booked_at, &self.document.number);
         let saved = SavedInvoice::from_document(self.state.head.entry_count + 1, booked_at, self.document);
-        let Some(saved) = saved.filter(|_| self.state.is_open()) else { return Err(Rejection::NotOpen) };
         let question = self.find_recorded_credit(true);
+        let is_return = question.is_some() && self.entry.rules >= EntryRules::Version11;
+        // A refund of the account's credit settles a closed trustline.
+        let credit = self.state.items.credit[self.issuer].get_amount();
+        let is_allowed = |saved: &SavedInvoice| self.state.is_open() || (is_return && saved.amount <= credit);
+        let Some(saved) = saved.filter(is_allowed) else { return Err(Rejection::NotOpen) };
         let mut invoice = self.build_invoice(saved, question.is_some())?;
-        if !matches!(self.document.body, DocumentBody::ImportedInvoice { is_listed: true, .. }) {
-            self.state.raise_debt(debtor, saved.amount)?;
-        } else if self.state.get_over_limit_amount(debtor) + saved.amount <= Amount::MAX {
-            self.state.add_debt_within_limit(debtor, Total(saved.amount.0.into()));
+        if is_return || matches!(self.document.body, DocumentBody::ImportedInvoice { is_listed: true, .. }) {
+            self.state.add_stated_debt(debtor, saved.amount)?;
         } else {
-            return Err(Rejection::Invalid(format!("the debt would exceed its limit by more than {}", Amount::MAX)));
+            self.state.add_invoiced_debt(debtor, saved.amount)?;
+        }
+        if is_return {
+            invoice.change_limits(|limits| limits.exclusion = limits.exclusion.map(|_| Exclusion::Returned));
         }
         let is_unapproved = self.state.parties[debtor].approve_or_hold(saved.amount, booked_at.get_date());
         if is_unapproved {
@@ -158,17 +161,25 @@ impl DocumentRules<'_> {
         amount: Amount,
         apply: fn(&mut Self, Amount) -> Result<(), Rejection>,
     ) -> Result<(), Rejection> {
+        // It would pass the invoices that wait for the opening.
+        if self.entry.rules >= EntryRules::Version11 && !self.state.parties[self.issuer.get_opposite()].has_opened() {
+            return Err(Rejection::NotOpen);
+        }
         let recorded = self.find_recorded_credit(false);
         self.check_credit_route(recorded.as_ref().is_some_and(|record| record.is_question))?;
         apply(self, amount)?;
         recorded.iter().for_each(|record| self.get_allocator().end_record(record));
         let today = self.entry.booked_at.get_date();
+        let date = self.document.get_date().map_or(today, |date| date.min(today));
         let last_date = &mut self.state.items.last_credit_dates[self.issuer];
-        *last_date = Some(self.document.get_date().map_or(today, |date| date.min(today))).max(*last_date);
-        if self.entry.rules >= EntryRules::Version8 {
-            let creditor = self.issuer;
-            self.get_allocator().end_old_reports(creditor);
-        }
+        *last_date = Some(date).max(*last_date);
+        // A credit note shows nothing about the days whose payments are entered.
+        let attested_date = match self.entry.rules {
+            EntryRules::Version11 => Some(date).filter(|_| self.document.get_kind() == DocumentKind::Payment),
+            rules => last_date.filter(|_| rules >= EntryRules::Version8),
+        };
+        let creditor = self.issuer;
+        attested_date.into_iter().for_each(|date| self.get_allocator().end_old_reports(creditor, date));
         Ok(())
     }
 
@@ -177,7 +188,9 @@ impl DocumentRules<'_> {
         let invoice =
             named.map(|number| find_invoice(self.history, issuer, number)).transpose()?.map(|(invoice, _)| invoice);
         if let Some((number, invoice)) = named.zip(invoice).filter(|_| !self.state.has_version_1_rules()) {
-            let uncredited_amount = invoice.amount - self.get_allocator().get_credited_amount(issuer, invoice.id);
+            let allocator = self.get_allocator();
+            let uncredited_amount =
+                allocator.get_corrected(issuer, invoice).amount - allocator.get_credited_amount(issuer, invoice.id);
             if amount > uncredited_amount {
                 return Err(Rejection::Invalid(format!(
                     "amount {amount} exceeds the {} of invoice {number:?} that is not credited yet; a credit note that \
@@ -186,7 +199,7 @@ impl DocumentRules<'_> {
                 )));
             }
         }
-        self.state.raise_debt(issuer, amount)?;
+        self.state.add_credited_debt(issuer, amount)?;
         let invoices: Vec<_> = invoice.iter().map(|invoice| invoice.id).collect();
         let (date, mut allocator) = (self.document.get_date(), self.get_allocator());
         invoices.iter().for_each(|&id| allocator.add_credited_amount(issuer, id, amount));
@@ -198,12 +211,16 @@ impl DocumentRules<'_> {
     fn apply_payment(&mut self, amount: Amount) -> Result<(), Rejection> {
         let issuer = self.issuer;
         let invoices = self.find_named_invoices(issuer)?;
-        // An ended announcement suggests a duplicate, unless the owner has decided about the bank row that this records.
+        // An ended announcement suggests a duplicate. If the payment records a pending credit, its issuer drops that name.
+        // Earlier versions ignore it, unless the key of its release is taken: no store could index such an entry.
+        let release_key = self.document.get_implied_release_key(issuer);
+        let is_ignored = self.entry.rules < EntryRules::Version11
+            && release_key.is_some_and(|key| self.history.find_document(&key).is_none());
         let announced = match self.find_open_announcement() {
-            Err(_) if self.find_recorded_credit(false).is_some() => None,
+            Err(_) if is_ignored && self.find_recorded_credit(false).is_some() => None,
             result => result?,
         };
-        self.state.raise_debt(issuer, amount)?;
+        self.state.add_credited_debt(issuer, amount)?;
         let announcement = match announced {
             Some((hold, announced_amount)) => {
                 self.add_version_1_hold(hold.issuer, -announced_amount);
@@ -225,7 +242,10 @@ impl DocumentRules<'_> {
         let invoices =
             numbers.iter().filter_map(|number| Some(find_invoice(self.history, issuer, number).ok()?.0.id)).collect();
         let announcement = self.find_open_announcement().ok().flatten().map(|(hold, _)| hold);
-        self.state.add_debt_within_limit(issuer, Total(amount.0.into()));
+        match self.entry.rules >= EntryRules::Version11 {
+            true => self.state.add_stated_debt(issuer, amount)?,
+            false => self.state.add_debt_within_limit(issuer, Total(amount.0.into())),
+        }
         let target =
             CreditTarget { invoices, announcement, reason: HoldReason::Payment, date: self.document.get_date() };
         self.get_allocator().apply_credit(issuer, amount, &target);
@@ -280,30 +300,14 @@ impl DocumentRules<'_> {
         Err(Rejection::Invalid(format!("announcement {:?} {cause}", key.number)))
     }
 
-    /// An announcement, and without corrections any hold, first finalizes the debtor's provisional amount. A refusal must
-    /// leave that as it was.
-    fn apply_hold(&mut self, amount: Amount, reason: HoldReason) -> Result<(), Rejection> {
-        let (issuer, document, entry) = (self.issuer, self.document, self.entry);
-        let (creditor, is_announcement) = (reason.get_creditor(issuer), reason == HoldReason::Payment);
-        let debtor = creditor.get_opposite();
-        // While lifts are provisional, they name no invoice that a dispute could take from them.
-        let competes_with_lifts =
-            entry.rules >= EntryRules::Version7 && (is_announcement || !self.state.allows_corrections());
-        if competes_with_lifts && self.state.get_lifted_claims(debtor) > Amount::ZERO {
-            let (state, history) = (&mut self.state.clone(), &mut Observed(self.history, &mut |_| {}));
-            state.finalize_debt(debtor, true, entry, history);
-            let old_amount = state.items.clearable[creditor].get_amount();
-            DocumentRules { state, history, issuer, document, entry }.add_hold(amount, reason)?;
-            if state.items.clearable[creditor].get_amount() < old_amount.min(state.get_lifted_claims(debtor)) {
-                return Err(Rejection::Blocked);
-            }
-            self.state.finalize_debt(debtor, true, entry, self.history);
-        }
-        self.add_hold(amount, reason)
-    }
-
-    fn add_hold(&mut self, amount: Amount, reason: HoldReason) -> Result<(), Rejection> {
+    pub(super) fn add_hold(&mut self, amount: Amount, reason: HoldReason) -> Result<(), Rejection> {
         let hold = HoldId { sequence: self.state.head.entry_count + 1, issuer: self.issuer, reason };
+        let release_key = DocumentKey { kind: DocumentKind::Release, ..self.document.get_key(self.issuer) };
+        if self.entry.rules >= EntryRules::Version11 && self.history.find_document(&release_key).is_some() {
+            let message =
+                format!("number {:?} is that of a release, so nothing could end the hold", release_key.number);
+            return Err(Rejection::Invalid(message));
+        }
         let invoices = self.find_named_invoices(hold.get_creditor())?;
         let plan = self.get_allocator().plan_hold(hold, amount, &invoices);
         match self.state.version_1_holds {

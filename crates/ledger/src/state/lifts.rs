@@ -6,7 +6,8 @@ use super::{Applied, Provisional, Rejection, TrustlineState};
 use crate::items::Total;
 use crate::validation::validate_amount;
 use crate::{
-    Amount, Direction, Entry, EntryRules, History, LiftId, MAX_HOP_COUNT, Outcome, Reserve, Settle, Side, Time, Verdict,
+    Amount, Direction, Entry, EntryRules, History, LiftId, MAX_HOP_COUNT, Outcome, Reserve, Settle, Side, Sides, Time,
+    Verdict,
 };
 
 /// The most reservations that one upstream end may keep open on a trustline.
@@ -137,6 +138,15 @@ impl TrustlineState {
     pub(super) fn get_lifted_claims(&self, debtor: Side) -> Amount {
         let ReservedSums { locked, restored, .. } = self.sum_reservations(debtor.get_opposite());
         self.get_provisional_amount(debtor) + locked - restored
+    }
+
+    /// Returns [`Self::get_lifted_claims`] by creditor, where that may include a credit, which then pays no invoice. Before
+    /// version 11 it does.
+    pub(super) fn get_claims_of_lifts_on_credits(&self) -> Sides<Amount> {
+        Sides(Side::ALL.map(|creditor| {
+            let has_credit = self.items.credit[creditor.get_opposite()].0 > 0 && self.has_version_11_rules();
+            if has_credit { self.get_lifted_claims(creditor.get_opposite()) } else { Amount::ZERO }
+        }))
     }
 
     /// Returns the capacity, and the provisional amount of `upstream` that a cancel takes back first.

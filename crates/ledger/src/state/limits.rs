@@ -23,8 +23,10 @@ impl TrustlineState {
     }
 
     /// Raises the debt of `debtor`, unless an outcome of the locked reservations and the restores would then exceed the limit.
-    pub(super) fn raise_debt(&mut self, debtor: Side, amount: Amount) -> Result<(), Rejection> {
-        let (debt, limit) = (self.get_debt(debtor) + amount, self.get_limit(debtor));
+    /// From version 11 on, the debt includes what `over_limit` will add to it.
+    fn raise_debt(&mut self, debtor: Side, amount: Amount) -> Result<(), Rejection> {
+        let deferred = if self.has_version_11_rules() { self.get_over_limit_amount(debtor) } else { Amount::ZERO };
+        let (debt, limit) = (self.get_debt(debtor) + deferred.max(Amount::ZERO) + amount, self.get_limit(debtor));
         if debt - self.sum_reservations(debtor.get_opposite()).locked > limit {
             return Err(Rejection::OverLimit { debtor, limit, exposure: debt });
         }
@@ -35,6 +37,36 @@ impl TrustlineState {
         Ok(())
     }
 
+    /// Raises the debt of `debtor` by an invoice, which first takes what `over_limit` has to the credit of `debtor`.
+    pub(super) fn add_invoiced_debt(&mut self, debtor: Side, amount: Amount) -> Result<(), Rejection> {
+        let credit = self.get_over_limit_amount(debtor.get_opposite()).min(amount);
+        if credit <= Amount::ZERO || !self.has_version_11_rules() {
+            return self.raise_debt(debtor, amount);
+        } else if amount > credit {
+            self.raise_debt(debtor, amount - credit)?;
+        }
+        self.add_debt_within_limit(debtor, Total(credit.0.into()));
+        Ok(())
+    }
+
+    /// Raises the debt of `creditor` by its payment or credit note. Before version 11 a limit refuses that.
+    pub(super) fn add_credited_debt(&mut self, creditor: Side, amount: Amount) -> Result<(), Rejection> {
+        if self.has_version_11_rules() {
+            self.add_stated_debt(creditor, amount)
+        } else {
+            self.raise_debt(creditor, amount)
+        }
+    }
+
+    /// Raises the debt of `debtor` by an `amount` that no limit refuses.
+    pub(super) fn add_stated_debt(&mut self, debtor: Side, amount: Amount) -> Result<(), Rejection> {
+        if self.get_over_limit_amount(debtor) + amount > Amount::MAX {
+            return Err(Rejection::Invalid(format!("the debt would exceed its limit by more than {}", Amount::MAX)));
+        }
+        self.add_debt_within_limit(debtor, Total(amount.0.into()));
+        Ok(())
+    }
+
     /// Returns whether `document` of `issuer` fits the limit, but would leave the late commit of an unlocked reservation no room.
     /// An announcement counts as its payment. What a source states is never delayed by a limit.
     pub(crate) fn needs_unlocked_room(&self, issuer: Side, document: &Document) -> bool {
@@ -42,6 +74,7 @@ impl TrustlineState {
             DocumentBody::BankPayment { .. } | DocumentBody::ImportedInvoice { is_listed: true, .. } => return false,
             DocumentBody::Hold { reason: HoldReason::Payment, .. } => (issuer.get_opposite(), true),
             _ if document.get_kind() == DocumentKind::Invoice => (issuer.get_opposite(), true),
+            _ if self.has_version_11_rules() => return false,
             _ if matches!(document.get_kind(), DocumentKind::Payment | DocumentKind::CreditNote) => (issuer, false),
             _ => return false,
         };
@@ -80,7 +113,9 @@ impl TrustlineState {
             return Amount::ZERO;
         }
         let [sequencer_room, follower_room] = Side::ALL.map(|debtor| {
-            (self.get_limit(debtor) - self.get_debt(debtor) - self.sum_reservations(debtor).exposure).max(Amount::ZERO)
+            let ReservedSums { locked, unlocked, exposure, .. } = self.sum_reservations(debtor);
+            let reserved = if self.has_version_11_rules() { locked + unlocked } else { exposure };
+            (self.get_limit(debtor) - self.get_debt(debtor) - reserved).max(Amount::ZERO)
         });
         self.over_limit.get_amount().clamp(-sequencer_room, follower_room)
     }

@@ -8,7 +8,7 @@ use crate::history::Observed;
 use crate::items::{Account, take_amount};
 use crate::{
     Amount, Cause, Date, Entry, EntryRules, History, HoldId, HoldReason, Item, Operation, Origin, PendingRecord,
-    Position, Queue, RowReader, Side, Sides, Source, StatementHeader, Time,
+    Position, Queue, RowReader, SavedInvoice, Side, Sides, Source, StatementHeader, Time,
 };
 
 /// Why a debt is more than its clearable amount. All amounts are zero for a side that owes nothing.
@@ -29,6 +29,8 @@ pub struct AccountSummary {
     pub source: Source,
     /// The day up to which the source has all payments, credit notes and cancellations.
     pub posted_through: Option<Date>,
+    /// After a change to `books`, the day up to which the earlier source had credits that a statement may lack.
+    pub required_day: Option<Date>,
     /// The first day on which `posted_through` is too old for any set-off.
     pub expiry_date: Option<Date>,
     /// By issuer: the last complete statement.
@@ -123,6 +125,7 @@ impl TrustlineState {
         AccountSummary {
             source: account.source,
             posted_through: account.posted_through,
+            required_day: account.required_day,
             expiry_date: account.get_expiry_date(),
             statements: account.statements,
             credit: items.credit[creditor].get_amount(),
@@ -168,6 +171,21 @@ impl TrustlineState {
         self.items.find_item(creditor, invoice.id, self.get_set_off_terms(), &read_stored)
     }
 
+    /// Returns the total and the dates of the invoice of `creditor` with `number`, open or not, after its corrections.
+    pub fn find_saved_invoice(&self, creditor: Side, number: &str, history: &mut dyn History) -> Option<SavedInvoice> {
+        let invoice = find_invoice(history, creditor, number).ok()?.0;
+        let read_stored = |queue, from, limit| history.read_rows(queue, from, limit);
+        self.items.find_correction(creditor, invoice.id, &read_stored).or(Some(invoice))
+    }
+
+    /// Returns by how much the provisional amount and the locked reservations of the debt of `debtor` exceed its clearable
+    /// invoices, and the part of that for which a final set-off would find no other invoice, so that it becomes credit.
+    pub fn get_uncovered_amounts(&self, debtor: Side) -> [Amount; 2] {
+        let creditor = debtor.get_opposite();
+        [self.items.clearable[creditor].get_amount(), self.sum_payable_claims(creditor)]
+            .map(|claims| (self.get_lifted_claims(debtor) - claims).max(Amount::ZERO))
+    }
+
     /// Returns the set-offs of each invoice of `creditor` in order, by the invoice's sequence number. Each has the sequence
     /// number of its entry, and its amount. It reads the whole index of the account's set-offs.
     pub fn list_set_offs(&self, creditor: Side, read_stored: RowReader<'_>) -> BTreeMap<u64, Vec<(u64, Amount)>> {
@@ -195,7 +213,11 @@ impl TrustlineState {
         if reason == HoldReason::Payment || !self.allows_corrections() {
             state.finalize_debt(hold.get_creditor().get_opposite(), true, &entry, history);
         }
-        state.get_allocator(&entry, history).plan_hold(hold, Amount::MAX, &ids).amount
+        let amount = state.get_allocator(&entry, history).plan_hold(hold, Amount::MAX, &ids).amount;
+        if reason != HoldReason::Payment || state.items.credit[hold.get_creditor()].0 == 0 {
+            return amount;
+        }
+        state.sum_unannounced_debt(hold.get_creditor(), &entry, history).clamp(Amount::ZERO, amount)
     }
 
     pub(super) fn list_accounts(&self) -> impl Iterator<Item = &Account> {

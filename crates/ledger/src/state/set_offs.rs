@@ -76,10 +76,21 @@ impl TrustlineState {
         Ok(())
     }
 
-    /// Makes all provisional amounts that no restore reserves due, and finalizes one of them.
+    /// Makes all provisional amounts due, and finalizes one of them.
     pub(super) fn finalize_early(&mut self, entry: &Entry, history: &mut dyn History) {
-        self.provisional.0.iter_mut().for_each(|provisional| provisional.make_due(entry.booked_at));
+        Side::ALL.into_iter().for_each(|debtor| self.advance_cut_off(debtor, entry.booked_at));
         self.finalize_due_amount(entry, history);
+    }
+
+    /// Makes the provisional amount of `debtor` due at `time`. From version 11 on that includes what an aborted or unlocked
+    /// restore returns later, so that no new restore takes it.
+    fn advance_cut_off(&mut self, debtor: Side, time: Time) {
+        self.provisional[debtor].make_due(time);
+        if self.has_version_11_rules() {
+            let reservations = self.reservations.iter_mut().filter(|open| open.get_upstream() == debtor);
+            let restores = reservations.filter(|open| open.restored.get_amount() > Amount::ZERO);
+            restores.for_each(|open| open.restored.make_due(time));
+        }
     }
 
     /// Finalizes what is due of the provisional amount of `debtor`, or with `is_early` all that no restore reserves.
@@ -92,7 +103,7 @@ impl TrustlineState {
         history: &mut dyn History,
     ) -> bool {
         if is_early {
-            self.provisional[debtor].make_due(entry.booked_at);
+            self.advance_cut_off(debtor, entry.booked_at);
         }
         let amount = self.provisional[debtor].take_due(entry.booked_at);
         if amount > Amount::ZERO {

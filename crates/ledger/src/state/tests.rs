@@ -7,6 +7,7 @@ mod provisional;
 mod set_off_terms;
 mod statements;
 mod upgrade;
+mod version_11;
 mod version_4;
 
 use crate::*;
@@ -116,7 +117,11 @@ impl Log {
 impl Log {
     /// Returns a log on day 100, with limits of 1,000 and no daily approval limit.
     fn new_version_7() -> Self {
-        let mut log = Self { rules: EntryRules::LATEST, ..Self::new() };
+        Self::with_rules(EntryRules::LATEST)
+    }
+
+    fn with_rules(rules: EntryRules) -> Self {
+        let mut log = Self { rules, ..Self::new() };
         log.set_day(100);
         Side::ALL.into_iter().for_each(|side| log.issue_valid(side, DocumentBody::Limit(build_terms(1000, 100_000))));
         log

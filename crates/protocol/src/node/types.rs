@@ -96,6 +96,8 @@ pub struct TrustlineView<'a> {
     pub has_interrupted_catch_up: bool,
     /// The number of this node's documents that are not saved yet.
     pub pending_count: usize,
+    /// The connected peer has queued a document that may lower or hold a debt.
+    pub has_peer_hold: bool,
     /// The last protocol violation that either end found since the trustline was last synced.
     pub violation: Option<&'a str>,
     /// That violation is that neither of the two logs continues the other.

@@ -60,6 +60,11 @@ pub enum OmissionCause {
     OtherCurrency,
     #[error("the supplier's node is offline or blocked")]
     Offline,
+    /// The peer has reported a document in its outbox that lowers or holds a debt.
+    #[error(
+        "the supplier has queued a document that may lower it, such as a credit note; run again once that is saved"
+    )]
+    QueuedAtSupplier,
     #[error("it has changed during the run, or its announcement was not saved in time; run again")]
     NotAnnounced,
 }

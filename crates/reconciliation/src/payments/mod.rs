@@ -10,6 +10,7 @@ mod attestation;
 mod bills;
 mod classification;
 mod entered;
+mod limit;
 mod numbers;
 mod pieces;
 mod statement;

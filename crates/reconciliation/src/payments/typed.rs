@@ -85,6 +85,16 @@ pub enum PaymentError {
     /// The request may be a mistake. [`PaymentDecision::Record`] says that it is none.
     #[error("{0}")]
     NeedsConfirmation(String),
+    /// The request would make this firm owe more than its `accepted_limit`, and the peer's limit has room.
+    #[error("{message}")]
+    OverOwnLimit {
+        /// That `accepted_limit`.
+        limit: Amount,
+        /// What this firm would owe.
+        debt: Amount,
+        /// The text for people.
+        message: String,
+    },
     /// A payment with that amount and number has followed the announcement without naming it.
     #[error("payment {1:?} of {0} followed the announcement, and may record its money")]
     PossibleDuplicate(Amount, String),
@@ -160,6 +170,10 @@ impl Account<'_> {
                 _ => !self.is_open_credit(&request.number),
             };
         let is_repeat = earlier.is_some();
+        // A payment that has recorded a pending one is saved without the name of an ended announcement.
+        if pending.is_some() && earlier.as_ref().is_some_and(|earlier| earlier.get_announcement().is_none()) {
+            request.announcement.take_if(|number| !self.is_open_announcement(number));
+        }
         if let Some(earlier) = earlier.or(pending.filter(|_| is_pending)) {
             request.amount = request.amount.or(earlier.get_amount());
         } else {
@@ -181,16 +195,23 @@ impl Account<'_> {
             amount.ok_or(PaymentError::Invalid("a payment needs an amount, an announcement or a transfer".into()))?;
         if is_pending {
             let day = to_protocol_date(self.get_first_open_day(firm).max(value_date.unwrap_or(Date::MIN)));
-            let credit = PendingCredit { amount, day, invoices, origin: CreditOrigin::TypedPayment, text: None };
+            let credit = PendingCredit {
+                amount,
+                day,
+                invoices,
+                origin: CreditOrigin::TypedPayment,
+                text: value_date.map(describe_date),
+            };
             return Ok(Document { number, body: DocumentBody::PendingCredit(credit) }.into());
         }
         let body =
             DocumentBody::Transfer { amount, invoices, announcement, value_date: value_date.map(to_protocol_date) };
+        let document = Document { number, body };
+        if !(is_repeat || is_confirmed || transfer.is_some()) {
+            self.check_limit(&document)?;
+        }
         let leading = transfer.filter(|_| !is_repeat);
-        Ok(TypedPlan {
-            leading: leading.and_then(|transfer| build_rest(transfer, amount)),
-            document: Document { number, body },
-        })
+        Ok(TypedPlan { leading: leading.and_then(|transfer| build_rest(transfer, amount)), document })
     }
 
     /// Returns the document of a credit note.
@@ -212,31 +233,48 @@ impl Account<'_> {
         self.check_direction(decision.is_some() || is_booked || is_reported, "credit note")?;
         if is_booked || (self.view.get_source().0 != Source::Books && !is_reported) {
             let body = DocumentBody::CreditNote { amount, invoice, issue_date: issue_date.map(to_protocol_date) };
-            return Ok(Document { number, body });
+            let document = Document { number, body };
+            return if is_booked || decision.is_some() {
+                Ok(document)
+            } else {
+                self.check_limit(&document).map(|()| document)
+            };
         }
         // An export that preceded the request may lack it, whatever its date.
         let open_date = issue_date.filter(|date| Some(*date) > self.view.get_source().1);
         let day = to_protocol_date(open_date.unwrap_or(self.get_first_open_day(firm)));
         let (invoices, origin) = (Vec::from_iter(invoice), CreditOrigin::CreditNote);
-        let credit = PendingCredit { amount, day, invoices, origin, text: None };
+        let credit = PendingCredit { amount, day, invoices, origin, text: issue_date.map(describe_date) };
         Ok(Document { number: pending_number, body: DocumentBody::PendingCredit(credit) })
     }
 
     /// Returns the documents that approve the peer's invoice `number`, what a statement has added to it, and what this firm's
-    /// own reports of payments keep out of set-offs.
-    pub fn plan_approval(&mut self, number: &str) -> TypedPlan {
+    /// own reports of payments keep out of set-offs. The invoice and `amount` identify an approval. One without an amount
+    /// repeats any earlier one, so that it never approves what has happened since.
+    pub fn plan_approval(&mut self, number: &str, amount: Option<Amount>) -> TypedPlan {
         let approval = Document { number: number.into(), body: DocumentBody::Release(ReleaseTarget::Invoice) };
+        let Some(invoice) = self.state.find_saved_invoice(self.view.side.get_opposite(), number, self.log) else {
+            return approval.into();
+        };
+        let prefix = format!("increase of entry {} ", invoice.id.sequence);
+        let earlier_number = self.list_own_numbers(DocumentKind::Account, &prefix, 1).pop();
+        let earlier = (earlier_number.and_then(|number| self.find_own_document(DocumentKind::Account, &number)))
+            .or_else(|| self.find_own_document(DocumentKind::Approval, number));
+        if let Some(earlier) = earlier.filter(|_| amount.is_none()) {
+            return earlier.into();
+        }
         let item = self.state.find_invoice(self.view.side.get_opposite(), number, self.log);
         let needs_approval = |item: &Item| {
             item.list_causes().any(|(cause, _)| cause == Cause::Increase)
                 || item.ceiling - item.get_limits().debited < item.remainder
         };
-        let Some(item) = item.filter(needs_approval) else {
+        let Some(amount) = amount.or(item.as_ref().filter(|item| needs_approval(item)).map(|item| item.remainder))
+        else {
             return approval.into();
         };
-        let body = DocumentBody::ApproveIncrease { invoice: number.into(), amount: item.remainder };
-        let number = format!("increase of entry {} at {}", item.id.sequence, self.state.head.entry_count);
-        TypedPlan { leading: item.is_unapproved.then_some(approval), document: Document { number, body } }
+        let body = DocumentBody::ApproveIncrease { invoice: number.into(), amount };
+        let leading = item.filter(|item| item.is_unapproved).map(|_| approval);
+        TypedPlan { leading, document: Document { number: format!("{prefix}to {amount}"), body } }
     }
 
     /// Returns today, unless the source has that day already.
@@ -406,13 +444,22 @@ impl Account<'_> {
         let announcement =
             request.announcement.ok_or(PaymentError::Invalid("duplicate needs an announcement".into()))?;
         let (hold, sequence) = self.find_announcement(&announcement)?;
-        if let Some(earlier) = self.find_own_document(DocumentKind::Release, &request.number) {
+        // It has the kind of a release, so under the announcement's number it would end this firm's hold of that number.
+        let number = format!("duplicate of entry {sequence}");
+        let earlier = [&number, &request.number].map(|number| self.find_own_document(DocumentKind::Release, number));
+        let is_repeated = |earlier: &Document| earlier.get_announcement() == Some(&announcement);
+        if let Some(earlier) = earlier.into_iter().flatten().find(is_repeated) {
             return Ok(earlier);
         }
         let payment = self.find_later_payment(&hold, sequence).map(|payment| payment.number);
         let payment = payment.ok_or(PaymentError::Invalid("no payment since the announcement may record it".into()))?;
-        Ok(Document { number: request.number, body: DocumentBody::Acknowledgement { announcement, payment } })
+        Ok(Document { number, body: DocumentBody::Acknowledgement { announcement, payment } })
     }
+}
+
+/// Returns the text of a pending credit that was typed with `date`. It tells a repeat from other content.
+fn describe_date(date: Date) -> String {
+    format!("it is dated {date}, and the source does not have it yet")
 }
 
 /// Returns the question about what `amount` leaves of `transfer`.

@@ -57,7 +57,7 @@ impl Collector<'_> {
         if !is_creditor && increase_amount > Amount::ZERO {
             let message = format!(
                 "{name} states {increase_amount} more as open than before, as after a returned payment. That is in the \
-                 balance, but is not set off until you approve those invoices, nor beyond their first amounts. Dispute \
+                 balance, but is not set off until you approve those invoices, nor beyond their totals. Dispute \
                  them if it is wrong."
             );
             add_item(AttentionKind::IncreaseAwaitsApproval, Some(increase_amount), message);

@@ -79,7 +79,7 @@ fn insert_item(connection: &Connection, item: &Item) -> Result<()> {
 
 fn update_item(connection: &Connection, item: &Item) -> Result<()> {
     let sql = "UPDATE items SET remainder = ?, held_amount = ?, is_unapproved = ?, credited_amount = ?, status = ?,
-               causes = ?, is_raised = ? WHERE id = ?";
+               causes = ?, is_raised = ?, due_date = ? WHERE id = ?";
     let Item { id, remainder, held_amount, is_unapproved, credited_amount, .. } = item;
     let row = params![
         remainder.0,
@@ -89,6 +89,7 @@ fn update_item(connection: &Connection, item: &Item) -> Result<()> {
         item.get_status_column(),
         encode_causes(item),
         item.is_raised,
+        item.due_date.map(|date| date.0),
         id.0
     ];
     execute_statement(connection, sql, row)

@@ -215,7 +215,14 @@ impl Recorder<'_> {
     }
 
     fn change_item(&mut self, changed: &ledger::Item) -> Result<()> {
+        let entry = self.entry;
         let item = self.load_item(changed.id.sequence)?;
+        // The issue date stays as it is in the log, because issued notices have it.
+        if let Operation::Document(ledger::Document { body: ledger::DocumentBody::Correction { .. }, .. }) =
+            entry.operation
+        {
+            item.due_date = Some(changed.id.get_due_date());
+        }
         (item.remainder, item.held_amount) = (changed.remainder, changed.remainder - changed.get_unheld_amount());
         item.causes = list_causes(changed);
         item.is_raised =

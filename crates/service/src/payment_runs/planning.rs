@@ -79,10 +79,11 @@ impl Service {
     ) -> Result<Vec<SupplierPlan>, ServiceError> {
         let mut views = self.read_selected_accounts(ids).await;
         views.retain(|view| view.state.get_claims(view.side.get_opposite()) > Amount::ZERO);
-        let list_online_links = |node: &Node| -> BTreeSet<_> {
+        // Each has whether its peer has queued a document that may lower its bills.
+        let list_online_links = |node: &Node| -> BTreeMap<_, _> {
             let is_online =
                 |link: &LinkId| node.get_trustline(*link).is_synced && !node.get_trustline(*link).is_blocked;
-            node.iter_links().filter(is_online).collect()
+            node.iter_links().filter(is_online).map(|link| (link, node.get_trustline(link).has_peer_hold)).collect()
         };
         let online_links = self.engine.read_uncommitted(list_online_links).await;
         let (local_settings, currency) = (self.local_settings.get(), self.config.currency.clone());
@@ -91,7 +92,7 @@ impl Service {
             for view in &views {
                 let [references, released] = [&selection.references, &selection.released]
                     .map(|references| references.get(&view.id).map_or(&[][..], Vec::as_slice));
-                let is_online = online_links.contains(&view.link) && view.has_caught_up;
+                let is_online = online_links.contains_key(&view.link) && view.has_caught_up;
                 let is_waiting = (view.queued_documents.iter())
                     .any(|document| document.get_kind() == DocumentKind::Hold && references.contains(&document.number));
                 let max_amount = (selection.max_amounts.as_ref())
@@ -105,7 +106,8 @@ impl Service {
                         }
                         ApprovalState::New | ApprovalState::Changed => Some(OmissionCause::UnapprovedBankDetails),
                         ApprovalState::Missing => Some(OmissionCause::NoBankDetails),
-                        ApprovalState::Approved => (!is_online).then_some(OmissionCause::Offline),
+                        ApprovalState::Approved if !is_online => Some(OmissionCause::Offline),
+                        ApprovalState::Approved => online_links[&view.link].then_some(OmissionCause::QueuedAtSupplier),
                     };
                     let RunSelection { due_by, is_finished, .. } = selection;
                     let selection = BillSelection { due_by, references, released, max_amount, obstacle, is_finished };

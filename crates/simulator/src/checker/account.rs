@@ -15,7 +15,7 @@ use super::lifts::Lifts;
 pub(super) struct Account {
     /// Everything that was ever added to each side's debt, less everything that was cancelled.
     gross_debts: Sides<i128>,
-    /// What late commits have added to each side's debt beyond its limit. It is not in the balance yet.
+    /// What late commits and credits have added to each side's debt beyond its limit. It is not in the balance yet.
     excess_debts: Sides<i128>,
     pub lifts: Lifts,
     terms: Sides<Terms>,
@@ -74,6 +74,18 @@ impl Account {
         self.rules >= Some(EntryRules::Version7)
     }
 
+    fn is_version_11(&self) -> bool {
+        self.rules >= Some(EntryRules::Version11)
+    }
+
+    /// Ends the time in which lifts may restore the provisional amount of `debtor`.
+    fn advance_cut_off(&mut self, debtor: Side) {
+        self.lifts.make_due(debtor);
+        if self.is_version_11() {
+            self.lifts.make_reserved_parts_due(debtor);
+        }
+    }
+
     fn allows_corrections(&self) -> bool {
         self.is_version_7() && self.forbids_corrections.0 == [false; 2]
     }
@@ -129,9 +141,15 @@ impl Account {
             let surplus = self.sum_clearable(debtor) - self.sum_clearable(debtor.get_opposite());
             self.rules != Some(EntryRules::Version3) && self.lifts.sum_lifted(debtor) > surplus.max(0)
         });
-        apply_credits(&mut self.items);
+        self.apply_credits();
         let is_due = !self.is_version_7() && self.get_set_off_terms().is_enabled && !needs_reserved_debt;
         self.has_set_off || (is_due && set_off_items(&mut self.items, i128::MAX, u64::MAX))
+    }
+
+    fn apply_credits(&mut self) {
+        let get_lifted = |side: Side| if self.is_version_11() { self.lifts.sum_lifted(side.get_opposite()) } else { 0 };
+        let lifted_amounts = Sides(Side::ALL.map(get_lifted));
+        apply_credits(&mut self.items, lifted_amounts);
     }
 
     /// Applies a `SetOff` entry.
@@ -139,7 +157,7 @@ impl Account {
         self.finalize_due_amount();
         self.update_maturities();
         self.admit_excess_debt();
-        apply_credits(&mut self.items);
+        self.apply_credits();
         let amount = self.sum_unlifted(Side::Sequencer).min(self.sum_unlifted(Side::Follower));
         self.has_set_off = set_off_items(&mut self.items, amount, through_sequence);
     }
@@ -155,7 +173,7 @@ impl Account {
 
     fn finalize_amount(&mut self, debtor: Side) -> i128 {
         if !self.allows_corrections() {
-            self.lifts.make_due(debtor);
+            self.advance_cut_off(debtor);
         }
         let amount = self.lifts.take_due(debtor, self.booked_at);
         self.pay_invoices(debtor, amount);
@@ -169,7 +187,9 @@ impl Account {
 
     fn admit_excess_debt(&mut self) {
         for debtor in Side::ALL {
-            let amount = self.get_excess_debt(debtor).min(self.get_limit(debtor) - self.get_exposure(debtor)).max(0);
+            let unlocked_cancels = self.lifts.sum_reserved(debtor, true) - self.lifts.sum_unlocked_restores(debtor);
+            let exposure = self.get_exposure(debtor) + if self.is_version_11() { unlocked_cancels } else { 0 };
+            let amount = self.get_excess_debt(debtor).min(self.get_limit(debtor) - exposure).max(0);
             self.excess_debts[debtor] -= amount;
             self.gross_debts[debtor] += amount;
         }
@@ -211,7 +231,12 @@ impl Account {
         let amount = i128::from(document.get_amount().unwrap_or_default().0);
         match document.body {
             DocumentBody::Invoice { issue_date, due_date, .. } => {
-                self.gross_debts[peer] += amount;
+                let credit = if self.is_version_11() { self.get_excess_debt(issuer).min(amount) } else { 0 };
+                self.gross_debts[peer] += amount - credit;
+                if credit > 0 {
+                    self.excess_debts[peer] += credit;
+                    self.admit_excess_debt();
+                }
                 let is_unapproved = !self.approve_invoice(peer, amount);
                 let item = OpenItem { remainder: amount, booked_at: self.booked_at, is_unapproved, is_immature: false };
                 let due_date = due_date.or(issue_date).or(Some(self.booked_at.get_date()));
@@ -232,7 +257,7 @@ impl Account {
             DocumentBody::Hold { reason, .. } => {
                 if reason == HoldReason::Payment || !self.allows_corrections() {
                     let debtor = reason.get_creditor(issuer).get_opposite();
-                    self.lifts.make_due(debtor);
+                    self.advance_cut_off(debtor);
                     self.finalize_amount(debtor);
                 }
                 self.items[reason.get_creditor(issuer)].add_hold(number, reason, amount, named)
@@ -243,7 +268,7 @@ impl Account {
             }
             DocumentBody::Release(ReleaseTarget::Invoice) => self.items[peer].approve_invoice(number),
             DocumentBody::Finalize => {
-                Side::ALL.into_iter().for_each(|debtor| self.lifts.make_due(debtor));
+                Side::ALL.into_iter().for_each(|debtor| self.advance_cut_off(debtor));
                 self.finalize_due_amount();
             }
             DocumentBody::BankDetails(_) => {}
@@ -254,8 +279,9 @@ impl Account {
             // [`ImportAudit`](super::imports::ImportAudit) has the amounts of a log with other documents.
             _ => {}
         }
-        if matches!(document.get_kind(), DocumentKind::Payment | DocumentKind::CreditNote) {
-            self.items[issuer].cut_old_announcements(document.get_date());
+        let (kind, is_version_11) = (document.get_kind(), self.is_version_11());
+        if kind == DocumentKind::Payment || (kind == DocumentKind::CreditNote && !is_version_11) {
+            self.items[issuer].cut_old_announcements(document.get_date(), is_version_11);
         }
     }
 
@@ -288,7 +314,12 @@ impl Account {
         named: &[String],
         announcement: Option<&str>,
     ) {
-        self.gross_debts[creditor.get_opposite()] -= amount;
+        if self.is_version_11() {
+            self.excess_debts[creditor] += amount;
+            self.admit_excess_debt();
+        } else {
+            self.gross_debts[creditor] += amount;
+        }
         let rest = self.items[creditor].apply_credit(amount, reason, named, announcement);
         self.items[creditor.get_opposite()].add_credit(self.sequence, rest);
     }

@@ -40,6 +40,7 @@ pub(super) enum Claim {
 #[derive(Clone, Copy)]
 struct Invoice {
     issue_date: Date,
+    total: i128,
     remainder: i128,
     /// Its amount less its set-offs.
     ceiling: i128,
@@ -207,11 +208,22 @@ impl ImportAudit {
                     invoice.is_excluded = exclusion.is_some() && invoice.remainder > 0
                 });
             }
+            DocumentBody::Correction { invoice, total, issue_date, .. } => {
+                let sequence = account.sequences.get(invoice).copied().unwrap_or_default();
+                account.update_invoice(sequence, |invoice| {
+                    let increase = (i128::from(total.0) - invoice.total).max(0);
+                    (invoice.total, invoice.ceiling) = (invoice.total + increase, invoice.ceiling + increase);
+                    invoice.issue_date = *issue_date;
+                });
+            }
             body if let Some(fields) = document.get_invoice() => {
                 let is_excluded = matches!(body, DocumentBody::ImportedInvoice { exclusion: Some(_), .. });
                 let issue_date = fields.issue_date.unwrap_or(entry.booked_at.get_date());
                 account.sequences.insert(document.number.clone(), sequence);
-                account.invoices.insert(sequence, Invoice { issue_date, remainder: 0, ceiling: amount, is_excluded });
+                account.invoices.insert(
+                    sequence,
+                    Invoice { issue_date, total: amount, remainder: 0, ceiling: amount, is_excluded },
+                );
                 account.update_invoice(sequence, |invoice| invoice.remainder = amount);
             }
             _ if matches!(document.get_kind(), DocumentKind::Payment | DocumentKind::CreditNote) => {

@@ -225,9 +225,11 @@ impl OpenItems {
     }
 
     /// Follows a credit with `date`, and cuts each announcement that precedes the latest one by 20 days down to its invoice.
-    pub fn cut_old_announcements(&mut self, date: Option<Date>) {
+    /// With `is_version_11`, only this credit counts.
+    pub fn cut_old_announcements(&mut self, date: Option<Date>, is_version_11: bool) {
         let today = self.now.get_date();
-        self.last_credit_date = self.last_credit_date.max(Some(date.unwrap_or(today).min(today)));
+        self.last_credit_date =
+            self.last_credit_date.filter(|_| !is_version_11).max(Some(date.unwrap_or(today).min(today)));
         let mut keys = Vec::new();
         for share in self.shares.iter_mut().filter(|share| Some(share.date.add_days(20)) <= self.last_credit_date) {
             let remainder = self.open[&share.key].remainder;
@@ -341,12 +343,13 @@ impl OpenItems {
     }
 }
 
-/// Pays the other side's invoices with each unapplied credit.
-pub(super) fn apply_credits(items: &mut Sides<OpenItems>) {
+/// Pays the other side's invoices with each unapplied credit, as far as that leaves each side claims of `lifted_amounts`.
+pub(super) fn apply_credits(items: &mut Sides<OpenItems>, lifted_amounts: Sides<i128>) {
     for side in Side::ALL {
         let credits: Vec<_> = items[side].open.range(..(Some(Date(i32::MIN)), 0)).map(|(&key, _)| key).collect();
         for key in credits {
-            let remainder = items[side].open[&key].remainder;
+            let spare_amount = items[side].sum_free_amounts(|item| !item.is_immature) - lifted_amounts[side];
+            let remainder = items[side].open[&key].remainder.min(spare_amount).max(0);
             let rest = items[side.get_opposite()].pay_unheld_items(remainder);
             items[side].reduce_item(key, remainder - rest);
         }

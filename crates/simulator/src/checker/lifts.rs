@@ -107,6 +107,13 @@ impl Lifts {
         self.parts[debtor] = [(Time(i64::MIN), self.sum_unreserved(debtor, None))].into();
     }
 
+    /// Does the same for the parts that reservations hold.
+    pub fn make_reserved_parts_due(&mut self, debtor: Side) {
+        for lift in self.open.values_mut().filter(|lift| lift.upstream == debtor) {
+            lift.restored_parts = [(Time(i64::MIN), lift.get_restored_amount())].into();
+        }
+    }
+
     /// Removes the unreserved parts of `debtor` whose cut-off is not after `now`, and returns their sum.
     pub fn take_due(&mut self, debtor: Side, now: Time) -> i128 {
         self.parts[debtor].extract_if(..=now, |_, _| true).map(|(_, amount)| amount).sum()

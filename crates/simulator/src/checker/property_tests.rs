@@ -193,7 +193,12 @@ fn run_sequence(seed: u64, upgrade_steps: [u64; 2]) -> u64 {
         let is_follower = if step < 2 { step == 1 } else { random.random_bool(follower_share) };
         let follower = Origin::Follower { nonce: step, authenticator: Authenticator([0; 16]) };
         let rules = if step >= upgrade_steps[1] {
-            if step < upgrade_steps[1] + STEP_COUNT / 4 { EntryRules::Version7 } else { EntryRules::Version8 }
+            match (step - upgrade_steps[1]) / (STEP_COUNT / 4) {
+                _ if seed % 2 == 1 => EntryRules::LATEST,
+                0 => EntryRules::Version7,
+                1 | 2 => EntryRules::Version8,
+                _ => EntryRules::LATEST,
+            }
         } else if step < upgrade_steps[0] {
             EntryRules::Version3
         } else {
@@ -253,7 +258,7 @@ fn draw_import(random: &mut Random, step: u64, today: Date, replay: &mut Replay,
     let mut invoices = Vec::from_iter(numbers.filter(is_invoice));
     invoices.retain(|_| random.random_bool(0.8));
     let (number, invoice) = (step.to_string(), invoices.last().cloned());
-    let body = match random.random_range(0..12) {
+    let body = match random.random_range(0..13) {
         0..=3 => {
             let (due_date, is_listed) = (Some(day.add_days(40)), random.random());
             let exclusion = random.random_bool(0.1).then_some(Exclusion::Assigned);
@@ -286,6 +291,7 @@ fn draw_import(random: &mut Random, step: u64, today: Date, replay: &mut Replay,
         10 => {
             DocumentBody::Exclude { invoice: invoice?, exclusion: random.random_bool(0.5).then_some(Exclusion::Other) }
         }
+        11 => DocumentBody::Correction { invoice: invoice?, total: amount, issue_date: day, due_date: Some(today) },
         _ => DocumentBody::Amend(vec![Setting::PaymentRun(true)]),
     };
     Some(Document { number, body })
@@ -325,7 +331,7 @@ fn amounts_after_imports_follow_from_the_entries() {
 #[test]
 fn ledger_that_misstates_a_payment_or_a_statement_is_detected() {
     let mut counts = [0; 2];
-    for seed in 0..20 {
+    for seed in 0..30 {
         let entries = draw_log_with_imports(seed, 0);
         for (index, mut entry) in entries.iter().cloned().enumerate().skip(seed as usize % 5).step_by(5) {
             let mut audit = ImportAudit::new(TRUSTLINE);

@@ -45,9 +45,10 @@ fn build_invoice(author: Side, number: &str, amount: i64) -> Entry {
     build_document(author, number, DocumentBody::Invoice { amount: Amount(amount), issue_date: None, due_date: None })
 }
 
+/// Returns a payment of version 10, which changes the balance by its whole amount.
 fn build_payment(amount: i64) -> Entry {
     let body = DocumentBody::Payment { amount: Amount(amount), invoices: Vec::new(), announcement: None };
-    build_document(Side::Sequencer, "payment", body)
+    Entry { rules: EntryRules::Version10, ..build_document(Side::Sequencer, "payment", body) }
 }
 
 fn build_reserve(position: u16, amount: i64) -> Entry {

@@ -122,8 +122,10 @@ impl Disk {
             if let Some(key) = document.get_key(stored.entry.get_author()).get_spelling_key() {
                 self.spellings.entry((link, key)).or_default().push(document.number.clone());
             }
-            let keys = document.get_index_keys(stored.entry.get_author());
-            self.document_sequences.extend(keys.map(|key| ((link, key), stored.sequence)));
+            for key in document.get_index_keys(stored.entry.get_author()) {
+                let earlier = self.document_sequences.insert((link, key), stored.sequence);
+                assert_eq!(earlier, None, "the key of a document is unique, as in SQLite: {document:?}");
+            }
         }
     }
 

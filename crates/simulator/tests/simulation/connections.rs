@@ -60,7 +60,7 @@ fn only_a_ledger_version_mismatch_stops_invoices() {
 
 #[test]
 fn both_ends_store_the_highest_common_ledger_version() {
-    for (ledger, expected_version) in [(2..=6, 6), (2..=7, 7), (2..=8, 8), (2..=9, 9), (2..=99, 10)] {
+    for (ledger, expected_version) in [(2..=6, 6), (2..=7, 7), (2..=8, 8), (2..=9, 9), (2..=10, 10), (2..=99, 11)] {
         let mut simulation = run_loop(move |message| {
             if let Message::Hello(versions) = message {
                 versions.ledger.clone_from(&ledger);

@@ -278,9 +278,11 @@ fn late_commit_on_paid_debt_changes_no_net_balance() {
             Document { number: "1".into(), body: DocumentBody::Amend(vec![Setting::GrantedLimit(Amount::ZERO)]) };
         assert_eq!(ring.simulation.post_document(debtor, creditor, limit), SAVED);
         let [issuer, peer] = if *position == 2 { [creditor, debtor] } else { [debtor, creditor] };
+        // A payment has moved, so it is saved at once, and leaves the room of the commit by staying outside the balance.
+        let is_payment = matches!(body, DocumentBody::Payment { .. });
         assert_eq!(
             ring.simulation.post_document(issuer, peer, Document { number: "late".into(), body: body.clone() }),
-            QUEUED
+            if is_payment { SAVED } else { QUEUED }
         );
         assert_eq!(ring.simulation.post_document(creditor, debtor, build_invoice("ordinary", Amount(1))), SAVED);
         let earlier_net_debts = list_net_debts(&ring);
@@ -288,8 +290,9 @@ fn late_commit_on_paid_debt_changes_no_net_balance() {
         send_signal(&mut ring, now, [0, HOP_COUNT - 1], secret.get_lift_id(), Signal::Decided(verdict, None));
         ring.simulation.run_for(SECOND);
         let view = ring.simulation.get_view(issuer, peer);
-        assert_eq!((view.pending_count, view.record.state.get_over_limit_amount(view.side)), (0, Amount::ZERO));
-        assert_eq!(ring.simulation.get_disk(issuer).get_refusals().is_empty(), !is_committed);
+        let expected_excess = if is_payment && is_committed { DEBT - Amount(1) } else { Amount::ZERO };
+        assert_eq!((view.pending_count, view.record.state.get_over_limit_amount(view.side)), (0, expected_excess));
+        assert_eq!(ring.simulation.get_disk(issuer).get_refusals().is_empty(), is_payment || !is_committed);
         assert!(!is_committed || list_net_debts(&ring) == earlier_net_debts);
     }
 }
@@ -318,6 +321,7 @@ fn late_commit_on_a_bank_payment_leaves_a_signed_claim_until_the_limit_has_room(
     let commit = Signal::Decided(Verdict::Commit(secret), None);
     send_signal(&mut ring, now, [0, HOP_COUNT - 1], secret.get_lift_id(), commit);
     ring.simulation.run_for(SECOND);
+    assert_eq!(list_net_debts(&ring), earlier_net_debts);
     let view = ring.simulation.get_view(creditor, debtor);
     assert_eq!(view.record.state.get_debt(view.side) + view.record.state.get_over_limit_amount(view.side), DEBT);
     assert!(ring.simulation.summarize_logs().iter().all(|summary| summary.violations.is_empty()));
@@ -325,5 +329,5 @@ fn late_commit_on_a_bank_payment_leaves_a_signed_claim_until_the_limit_has_room(
     let body = DocumentBody::Amend(vec![Setting::GrantedLimit(LIMIT)]);
     assert_eq!(ring.simulation.post_document(debtor, creditor, Document { number: "2".into(), body }), SAVED);
     ring.simulation.run_for(SECOND);
-    assert_eq!(list_net_debts(&ring), earlier_net_debts);
+    assert_eq!(ring.simulation.get_debt(creditor, debtor), DEBT);
 }

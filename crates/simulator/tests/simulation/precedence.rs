@@ -328,7 +328,7 @@ fn set_offs_and_maturity_continue_on_a_link_whose_round_trip_is_always_over_two_
 }
 
 #[test]
-fn waiting_payment_keeps_new_lifts_from_its_debt() {
+fn payment_beside_a_reservation_keeps_new_lifts_from_its_debt() {
     const NEW_DEBT: Amount = Amount(2_000);
     for seed in 0..4 {
         let mut ring = Ring::start(4, Options { seed, ..Options::default() });
@@ -342,7 +342,7 @@ fn waiting_payment_keeps_new_lifts_from_its_debt() {
         assert_eq!(simulation.post_document(creditor, debtor, build_invoice("new", NEW_DEBT)), SAVED);
         let (amount, invoices) = (DEBT + NEW_DEBT, Vec::new());
         let body = DocumentBody::Transfer { amount, invoices, announcement: None, value_date: None };
-        assert_eq!(simulation.post_document(creditor, debtor, Document { number: "P".into(), body }), QUEUED);
+        assert_eq!(simulation.post_document(creditor, debtor, Document { number: "P".into(), body }), SAVED);
         for (firm, peer) in [(debtor, spare), (spare, creditor)] {
             simulation.open_trustline([firm, peer], [DEBT; 2]);
             simulation.submit(simulation.get_time(), firm, peer, build_invoice("new", NEW_DEBT));

@@ -125,12 +125,10 @@ fn reduced_row_that_an_export_has_closed_is_no_question() {
 
 /// The supplier has not entered three reported transfers when it enters a credit note that is dated 20 days later.
 #[test]
-#[should_panic(expected = "bug 8101")]
 fn reported_transfer_outlasts_a_later_credit_of_a_typed_supplier() {
     let mut random = Random::new(2_200_087_048);
     let (settings, mut backend) = create_memory_history(2_200_087_048, &mut random);
-    let result = History::new(settings, random, &mut backend).run_days();
-    assert!(!result.is_err_and(|message| message.starts_with("clearable exceeds the account's bound")), "bug 8101");
+    assert_eq!(History::new(settings, random, &mut backend).run_days(), Ok(()));
 }
 
 #[test]

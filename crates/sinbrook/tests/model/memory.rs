@@ -300,7 +300,7 @@ impl MemoryBackend {
                 DocumentRequest::Release(hold) => {
                     Ok(Document { number: hold.number, body: DocumentBody::Release(ReleaseTarget::Hold) }.into())
                 }
-                DocumentRequest::Approval(invoice) => Ok(account.plan_approval(&invoice.number)),
+                DocumentRequest::Approval(invoice) => Ok(account.plan_approval(&invoice.number, invoice.amount)),
             });
         let plan = plan.unwrap().map_err(|error| error.to_string())?;
         self.submit_all(firm, link, plan.leading.into_iter().chain([plan.document]))

@@ -153,20 +153,27 @@ impl History<'_> {
         let arrived = self.announcements.extract_if(.., |(other, index)| {
             *other == account && facts[*index].is_booked && self.random.draw_chance(30)
         });
-        let mut documents = Vec::from_iter(arrived.map(|(_, index)| ("release", events[index].number.clone())));
+        let mut documents =
+            Vec::from_iter(arrived.map(|(_, index)| ("release", events[index].number.clone(), json!({}))));
         for (_, index, number) in
             self.disputes.extract_if(.., |(other, ..)| *other == account && self.random.draw_chance(10))
         {
             facts[index].disputed_amount = 0;
-            documents.push(("release", number));
+            documents.push(("release", number, json!({})));
         }
-        for (index, _) in invoices.into_iter().filter(|(_, invoice)| invoice.is_raised && self.random.draw_chance(20)) {
+        for (index, invoice) in
+            invoices.into_iter().filter(|(_, invoice)| invoice.is_raised && self.random.draw_chance(20))
+        {
             facts[index].lowest_open = None;
-            documents.push(("approval", events[index].number.clone()));
+            documents.push((
+                "approval",
+                events[index].number.clone(),
+                json!({"amount": format_cents(invoice.remainder)}),
+            ));
         }
-        for (kind, number) in documents {
+        for (kind, number, body) in documents {
             // A payment may have ended the announcement, and a set-off the increase.
-            self.send_document(debtor, account, kind, &number, json!({})).ok();
+            self.send_document(debtor, account, kind, &number, body).ok();
         }
         self.check_links()
     }

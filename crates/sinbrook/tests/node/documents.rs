@@ -138,9 +138,8 @@ fn refused_credit_note_says_who_must_raise_which_limit() {
 }
 
 #[test]
-fn refusal_asks_for_no_limit_that_its_request_has_raised() {
+fn refusal_raises_no_limit_and_asks_for_none_that_its_request_would_raise() {
     let firms @ Firms { mill, bakery, .. } = &Firms::launch();
-    // One of the two issuers is the sequencer, whose raised limit is not confirmed at the refusal.
     for (issuer, peer, number) in [(mill, bakery, "N1"), (bakery, mill, "N2")] {
         issuer.run_json(&["limit", &peer.config.name, "--accepted-limit", "200"]);
         peer.run_json(&["limit", &issuer.config.name, "--granted-limit", "300"]);
@@ -150,7 +149,7 @@ fn refusal_asks_for_no_limit_that_its_request_has_raised() {
         assert!(message.contains("must raise its granted_limit from 300.00"), "{message}");
         assert!(!message.contains("accepted_limit"), "{message}");
         wait_for_agreement(mill, bakery, firms.trustline);
-        assert!(issuer.get_trustline(firms.trustline).unwrap().own.accepted_limit.0 > 400_000);
+        assert_eq!(issuer.get_trustline(firms.trustline).unwrap().own.accepted_limit.to_string(), "200.00");
     }
 }
 

@@ -58,19 +58,27 @@ fn queued_announcement_of_a_follower_holds_what_the_queued_credit_note_of_the_pe
     assert_eq!(held_amount, Amount(45_000), "the announcement was proposed as 500.00");
 }
 
+/// Returns the balance of `node`, with what it owes beyond the limit.
+fn get_full_balance(node: &TestNode, trustline: TrustlineId) -> Amount {
+    let view = node.run_json(&["trustline", &trustline.to_string()]);
+    let [balance, excess] = [&view["balance"], &view["payables"]["over_limit"]]
+        .map(|amount| amount.as_str().unwrap().parse::<Amount>().unwrap());
+    balance - excess
+}
+
 /// A sequencer that is a second late pings first. Its invoice of 200 then follows the credit, and exceeds the limit.
 fn get_balance_after_credit(sequencer: &TestNode) -> Amount {
     if list_field(sequencer, "/v1/refusals", "number") == json!(["B"]) { Amount::ZERO } else { Amount(-20_000) }
 }
 
 /// The two outboxes race. `check_case` asserts the right result of either order, and returns whether the sequencer's
-/// invoice came first. Only then is the credit proposed again.
+/// invoice came first. Only then does the credit exceed the limit.
 fn repeat_until_invoice_precedes_credit(check_case: fn() -> bool) {
-    assert!((0..30).any(|_| check_case()), "the credit was not proposed again in 30 runs");
+    assert!((0..30).any(|_| check_case()), "the invoice did not precede the credit in 30 runs");
 }
 
 #[test]
-fn queued_credit_of_a_follower_raises_the_limit_that_the_queued_credit_of_the_peer_needs() {
+fn queued_credit_of_a_follower_is_saved_although_a_queued_invoice_of_the_peer_takes_its_room() {
     repeat_until_invoice_precedes_credit(check_raised_limit_of_a_follower);
 }
 
@@ -82,13 +90,13 @@ fn check_raised_limit_of_a_follower() -> bool {
     let peer_items = json!([{"kind": "invoice", "number": "B", "amount": "200"}]);
     queue_at_both_ends(&mut nodes, trustline, items, peer_items);
     assert_eq!(list_field(&nodes[1], "/v1/refusals", "number"), json!([]));
-    assert_eq!(nodes[1].get_trustline(trustline).unwrap().balance, get_balance_after_credit(&nodes[0]));
+    assert_eq!(get_full_balance(&nodes[1], trustline), get_balance_after_credit(&nodes[0]));
     get_balance_after_credit(&nodes[0]) != Amount::ZERO
 }
 
 /// The proxy passes nothing until the sequencer has appended its invoice, so the credit needs a higher limit on arrival.
 #[test]
-fn credit_that_is_proposed_again_does_not_undo_a_later_limit() {
+fn credit_that_meets_an_invoice_does_not_undo_a_later_limit() {
     let [mut sequencer, mut follower] = create_pair();
     let proxy = Proxy::launch_node(&mut sequencer);
     follower.start_without_listener();
@@ -113,7 +121,7 @@ fn credit_that_is_proposed_again_does_not_undo_a_later_limit() {
     proxy.lock_state().chunk_limit = None;
     wait_for_agreement(&sequencer, &follower, trustline);
     let view = follower.get_trustline(trustline).unwrap();
-    assert_eq!([view.balance, view.own.accepted_limit], [Amount(-20_000), Amount::ZERO]);
+    assert_eq!([get_full_balance(&follower, trustline), view.own.accepted_limit], [Amount(-20_000), Amount::ZERO]);
 }
 
 #[test]

@@ -178,10 +178,11 @@ fn refused_recording_leaves_its_transfer_open() {
     let firms @ Firms { mill, .. } = &Firms::launch();
     mill.run_json(&["limit", "Bakery", "--accepted-limit", "0"]);
     import_statement(mill, &[&write_statement(mill, "csv", &[(1, "Bakery,400,Flour")])]);
-    let arguments = ["resolve-transfer", &find_transfer(mill), "record", "--amount", "300"];
-    assert!(mill.run_failing(&arguments).contains("--raise-limit"));
+    let id = find_transfer(mill);
+    let arguments = ["confirm-payment", "Bakery", "T", "--transfer", &id, "--amount", "300", "--invoice", "unknown"];
+    assert!(mill.run_failing(&arguments).contains("not on this trustline"));
     assert_eq!(list_field(mill, "/v1/transfers", "amount"), json!(["400.00"]));
-    mill.run_json(&[&arguments[..], &["--raise-limit"]].concat());
+    mill.run_json(&["resolve-transfer", &id, "record", "--amount", "300", "--raise-limit"]);
     assert_eq!(list_field(mill, "/v1/transfers", "amount"), json!(["100.00"]));
     assert_eq!(firms.get_debt_and_hold()[0], "-150.00");
 }

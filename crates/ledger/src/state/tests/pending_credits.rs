@@ -80,8 +80,8 @@ fn statement_confirms_or_closes_late_invoices() {
 }
 
 #[test]
-fn payment_that_records_a_bank_row_may_quote_an_ended_announcement() {
-    let mut log = Log::new_version_7();
+fn payment_that_records_a_bank_row_may_quote_an_ended_announcement_in_version_10() {
+    let mut log = Log::with_rules(EntryRules::Version10);
     log.issue_invoice(SELLER, "A", 100).unwrap();
     log.issue_document(BUYER, "T", build_hold(100, HoldReason::Payment, &[])).unwrap();
     log.issue_document(SELLER, "row", build_pending(BankCredit, 100, 99, &[])).unwrap();

@@ -265,8 +265,10 @@ fn run_steps(steps: &[Step], old_count: usize) {
             EntryRules::Version8
         } else if index < 4 * old_count {
             EntryRules::Version9
-        } else {
+        } else if index < 5 * old_count {
             EntryRules::Version10
+        } else {
+            EntryRules::Version11
         };
         let entry = Entry { booked_at: now, origin: build_origin(author, &state), rules, operation };
         assert_eq!(decode(&encode(&entry)).as_ref(), Ok(&entry));

@@ -200,8 +200,8 @@ fn unlocked_cancel_delays_no_document_and_commits_within_the_limit() {
     log.issue_invoice(BUYER, "X", 1200).unwrap();
     log.settle_lift(1, true);
     assert_eq!((log.get_debt()[0], log.replay.state.get_over_limit_amount(SELLER)), (-1000, Amount(200)));
-    log.issue_invoice(SELLER, "C", 500).unwrap();
-    assert_eq!(log.append_set_off().unwrap().debt_change, Amount(-200));
+    assert_eq!(log.issue_invoice(SELLER, "C", 500).unwrap().debt_change, Amount(300));
+    assert_eq!(log.replay.state.get_over_limit_amount(SELLER), Amount::ZERO);
 }
 
 #[test]

@@ -135,7 +135,6 @@ fn announcement_lasts_until_the_source_has_its_money() {
 
 /// The export has the announced transfer of 300, and the lift has cancelled the other 600.
 #[test]
-#[should_panic(expected = "bug 9504: [100, 0] are open")]
 fn set_off_pays_the_rest_of_an_invoice_whose_announced_part_is_exported() {
     let mut log = create_books_log();
     log.issue_valid(BUYER, build_hold(300, HoldReason::Payment, &["A"]));
@@ -144,7 +143,7 @@ fn set_off_pays_the_rest_of_an_invoice_whose_announced_part_is_exported() {
     log.issue_valid(SELLER, DocumentBody::Finalize);
     let remainders = log.list_remainders(["A", "B"]);
     assert_eq!(log.get_debt()[0], 0);
-    assert!(remainders == [0, 0], "bug 9504: {remainders:?} are open");
+    assert_eq!(remainders, [0, 0]);
 }
 
 #[test]

@@ -203,8 +203,9 @@ export function createDocumentButton(kind, subject = {}, options = {}) {
 }
 
 /** @param {ListedInvoice} invoice */
-export function createApproveButton({ trustline_id, number }) {
-  return createActionButton("Approve", () => issueDocument({ kind: "approval", trustline_id, number }));
+export function createApproveButton({ trustline_id, number, status, remainder }) {
+  const amount = status === "awaiting_approval" ? undefined : remainder;
+  return createActionButton("Approve", () => issueDocument({ kind: "approval", trustline_id, number, amount }));
 }
 
 /**

@@ -37,6 +37,7 @@ const QUEUE_REASONS = {
   peer_not_open: "The other firm has not opened the trustline yet.",
   holders: "It waits for the partners that hold your recovery record. Saving the clearing switch ends that wait.",
   reservation: "It waits for a set-off that is under way.",
+  peer_document: "The other firm has queued a document that may lower the same debt, which goes first.",
   no_answer: "The other firm has not answered yet.",
   key_blocked: "The other firm's key is blocked.",
   key_refused: "The other firm has blocked your key, or has yet to approve it.",

@@ -276,9 +276,15 @@ impl Scenario {
         ensure!(residual.0 == 0, "residual: the silent network could still cancel {residual}");
         self.trade.post_cycles(&mut self.random, &mut self.simulation);
         self.simulation.run_until_condition(REST_TIMEOUT, has_resolved_all);
-        let (debt_before, optimum) = (self.simulation.get_total_debt(), compute_optimum(&mut self.simulation));
+        // Debt beyond a limit enters the balance when a lift makes room, so it counts before and after.
+        let sum_excess = |simulation: &Simulation| -> sinbrook_protocol::Amount {
+            let views = list_ends(simulation).into_iter().map(|(firm, peer)| simulation.get_view(firm, peer));
+            views.map(|view| view.record.state.get_account(view.side).over_limit).sum()
+        };
+        let sum_debts = |simulation: &Simulation| simulation.get_total_debt() + sum_excess(simulation);
+        let (debt_before, optimum) = (sum_debts(&self.simulation), compute_optimum(&mut self.simulation));
         let deadline = self.simulation.get_time() + REST_TIMEOUT;
-        let get_percent = |simulation: &Simulation| compute_percent(debt_before - simulation.get_total_debt(), optimum);
+        let get_percent = |simulation: &Simulation| compute_percent(debt_before - sum_debts(simulation), optimum);
         self.simulation.run_until_idle(REST_TIMEOUT);
         // Near midnight, restores wait for the cut-off on the slower clock of each trustline. Its timer counts as idle.
         if get_percent(&self.simulation) < 90.0 {
