@@ -1,4 +1,3 @@
-# Expected failure: bug 10504
 """A firm with the source bank resets its balances by a complete export as of an earlier day, and continues with the bank on the next day.
 The export erases a later payment, and the bank import skips it as booked, so a prepaid invoice is set off. The control first imports that payment after the change."""
 

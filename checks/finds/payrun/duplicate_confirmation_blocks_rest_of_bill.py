@@ -1,4 +1,3 @@
-# Expected failure: bug 10430
 """A supplier books a run's whole transfer without its reference, and ends the announcement with --duplicate. Runs then call the payment short, and never pay the rest of the bill after its dispute ends."""
 
 import driver

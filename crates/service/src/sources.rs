@@ -104,6 +104,7 @@ impl Service {
             choose_first_bank_day(&status, &request, self.get_firm_view().today).map_err(ServiceError::invalid)?;
         if status.source == Source::Books && source != Source::Books {
             self.check_pending_credit_notes().await?;
+            self.check_erased_credits().await?;
         }
         if let Some(day) = bank_from.and_then(|day| day.yesterday().ok()).filter(|_| status.source == Source::Typed) {
             self.ask_about_unbooked_credits(self.read_accounts().await, day).await?;
@@ -130,6 +131,26 @@ impl Service {
             }
             None => self.get_source().await,
         }
+    }
+
+    /// Fails if the last complete export precedes a booked credit, which no other source would book again.
+    async fn check_erased_credits(&self) -> Result<(), ServiceError> {
+        let views = self.read_accounts().await;
+        let find_last = move |ledger: &_| {
+            let mut last = None;
+            for view in views {
+                let day =
+                    view.read(ledger, |account| account.find_erased_credit_day()).map_err(ServiceError::internal)?;
+                last = last.max(day.map(|day| (day, view.peer_name)));
+            }
+            Ok::<_, ServiceError>(last)
+        };
+        self.read_ledger(find_last).await?.map_or(Ok(()), |(day, peer_name)| {
+            Err(ServiceError::invalid(format!(
+                "the last complete export precedes a payment or credit note of {day} for {peer_name:?}, so the balance \
+                 lacks it; import one that is posted through that day"
+            )))
+        })
     }
 
     /// Fails if a credit note waits for the next complete export, because no other source would book it.

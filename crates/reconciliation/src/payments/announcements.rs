@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use sinbrook_formats::run_references::list_run_references;
+use sinbrook_formats::run_references::{is_run_reference, list_run_references};
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{
     BankDetails, CreditOrigin, Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, HoldReason,
@@ -156,6 +156,7 @@ impl Account<'_> {
         bills: &BTreeSet<&str>,
     ) -> Vec<ReportedPayment> {
         let (peer, mut bank_payments, mut shortfalls) = (self.view.side.get_opposite(), None, Vec::new());
+        let mut settlements = None;
         let first_sequence = announcements.iter().map(|record| record.sequence).min().unwrap_or_default();
         for DocumentRecord { document: hold, sequence, .. } in announcements {
             let invoices = hold.get_named_invoices();
@@ -166,9 +167,8 @@ impl Account<'_> {
                 Some(Document { body: DocumentBody::Acknowledgement { payment: number, .. }, .. }) => {
                     let record =
                         self.log.find_document(&DocumentKey { issuer: peer, kind: DocumentKind::Payment, number });
-                    // A payment that neither quotes the announcement nor names an invoice skips the announced ones.
                     let payment = record.filter(|record| record.sequence > *sequence).map(|record| record.document);
-                    Vec::from_iter(payment.filter(|payment| !payment.get_named_invoices().is_empty()))
+                    Vec::from_iter(payment)
                 }
                 Some(payment) => vec![payment],
                 None if self.state.get_hold_amount(self.view.side, &hold.number, self.log) > Amount::ZERO => continue,
@@ -186,7 +186,26 @@ impl Account<'_> {
                 }
             };
             let confirmed_amount = payments.iter().map(|payment| self.get_confirmed_amount(payment, invoices)).sum();
-            let amount = (hold.get_amount().unwrap_or_default() - confirmed_amount).max(Amount::ZERO);
+            let mut amount = (hold.get_amount().unwrap_or_default() - confirmed_amount).max(Amount::ZERO);
+            if amount > Amount::ZERO {
+                // A credit note or an announcement by hand settles the difference. A larger one has another cause.
+                let settlements = settlements.get_or_insert_with(|| {
+                    let by_hand = announcements.iter().filter(|record| !is_run_reference(&record.document.number));
+                    [
+                        self.list_later_records(peer, DocumentKind::CreditNote, first_sequence),
+                        by_hand.cloned().collect(),
+                    ]
+                    .concat()
+                });
+                settlements.retain(|DocumentRecord { document, sequence: other, .. }| {
+                    let (named, part) = (document.get_named_invoices(), document.get_amount().unwrap_or_default());
+                    let is_related =
+                        named.iter().any(|number| invoices.contains(number)) || (named.is_empty() && part == amount);
+                    let is_used = other > sequence && part <= amount && is_related;
+                    amount -= if is_used { part } else { Amount::ZERO };
+                    !is_used
+                });
+            }
             let unnamed_amount = if invoices.is_empty() { amount } else { Amount::ZERO };
             let cause = OmissionCause::ShortConfirmation;
             shortfalls.push(ReportedPayment { cause, amount, invoices: invoices.into(), unnamed_amount });
@@ -196,6 +215,17 @@ impl Account<'_> {
 
     /// Returns the part of `payment` that cannot have paid other invoices than those of an announcement of `invoices`.
     fn get_confirmed_amount(&mut self, payment: &Document, invoices: &[String]) -> Amount {
+        if payment.get_announcement().is_none() && payment.get_named_invoices().is_empty() {
+            // It has skipped the announced invoices, unless no other was open.
+            let sum_paid = |number: &String| {
+                let item = self.state.find_invoice(self.view.side.get_opposite(), number, self.log);
+                item.map_or_else(
+                    || self.find_peer_amount(DocumentKind::Invoice, number),
+                    |item| item.ceiling - item.remainder,
+                )
+            };
+            return Amount::sum_capped(invoices.iter().map(sum_paid)).min(payment.get_amount().unwrap_or_default());
+        }
         let others =
             payment.get_named_invoices().iter().filter(|item| !invoices.is_empty() && !invoices.contains(item));
         let other_amount = others.map(|number| self.find_peer_amount(DocumentKind::Invoice, number)).sum();

@@ -19,6 +19,8 @@ pub(super) const FOREIGN_CAUSE: &str = "it is in another currency";
 /// Starts the cause of a doubt about a row that is listed on several trustlines.
 pub(super) const SHARED_CAUSE: &str = "it may pay the invoices of several firms";
 
+/// A bank returns a transfer or a cheque within this many days.
+const MAX_RETURN_DAYS: i32 = 30;
 /// A look-up of one open item takes as long as a scan of this many.
 const SCAN_SPEEDUP: usize = 10;
 
@@ -83,6 +85,8 @@ pub(super) struct Classifier<'a> {
     payers: PayerIndex,
     numbers: NumberIndex,
     relations: BTreeMap<LinkId, Relation>,
+    /// By the amount of each return that names no firm: the trustlines with a recent payment of that amount.
+    returned_payments: BTreeMap<Amount, BTreeSet<LinkId>>,
 }
 
 impl<'a> Classifier<'a> {
@@ -90,9 +94,9 @@ impl<'a> Classifier<'a> {
         currency: &'a str,
         views: &[AccountView],
         logs: &impl LogReader,
-        transactions: impl Iterator<Item = &'t BankTransaction>,
+        transactions: impl Iterator<Item = &'t BankTransaction> + Clone,
     ) -> Result<Self, ReportError> {
-        let (mut payers, mut numbers) = (PayerIndex::default(), NumberIndex::new(transactions));
+        let (mut payers, mut numbers) = (PayerIndex::default(), NumberIndex::new(transactions.clone()));
         let mut relations = BTreeMap::new();
         for view in views {
             payers.add_trustline(view.link, &view.peer_name, view.account_code.as_deref());
@@ -105,7 +109,38 @@ impl<'a> Classifier<'a> {
             })?;
             relations.insert(view.link, relation);
         }
-        Ok(Self { currency, payers, numbers, relations })
+        let mut classifier = Self { currency, payers, numbers, relations, returned_payments: BTreeMap::new() };
+        classifier.load_returned_payments(views, logs, transactions)?;
+        Ok(classifier)
+    }
+
+    /// Finds the payments, in the logs and among `transactions`, that a return without a name and a number may undo.
+    fn load_returned_payments<'t>(
+        &mut self,
+        views: &[AccountView],
+        logs: &impl LogReader,
+        transactions: impl Iterator<Item = &'t BankTransaction> + Clone,
+    ) -> Result<(), ReportError> {
+        let returns = transactions.clone().filter(|row| row.is_reversal && row.amount < Amount::ZERO);
+        let returns = Vec::from_iter(returns.filter(|row| self.classify(row, &mut BTreeSet::new()).is_err()));
+        let Some(first_day) = returns.iter().map(|row| to_protocol_date(row.booking_date)).min() else { return Ok(()) };
+        let mut links = BTreeMap::from_iter(returns.iter().map(|row| (-row.amount, BTreeSet::new())));
+        for row in transactions {
+            links
+                .get_mut(&row.amount)
+                .into_iter()
+                .for_each(|links| links.extend(self.classify_credit(row).iter().map(|part| part.link)));
+        }
+        for view in views {
+            let first_day = first_day.add_days(-MAX_RETURN_DAYS);
+            for payment in
+                view.read(logs, |account| account.read_entered_credits(&[DocumentKind::Payment], first_day))?.0
+            {
+                links.get_mut(&payment.amount).into_iter().for_each(|links| links.extend([view.link]));
+            }
+        }
+        self.returned_payments = links;
+        Ok(())
     }
 
     /// Returns whether `name` is certainly that of a peer.
@@ -148,6 +183,7 @@ impl<'a> Classifier<'a> {
         let mut runs = self.numbers.find_run_announcements(transaction, kinds[0]);
         runs.retain(|run| party.get_link().is_none() || self.may_be_announced(transaction, run));
         match (runs.first(), &party.links[..]) {
+            _ if transaction.is_batch => (Payer { is_approximate: true, ..party }, false),
             (Some(run), _) if runs.iter().all(|other| other.link == run.link) => (Payer::from_link(run.link), true),
             // A text has more than the name, so a number has to confirm it.
             (_, &[link])
@@ -229,21 +265,24 @@ impl<'a> Classifier<'a> {
         let is_marked = transaction.is_reversal || transaction.is_refund();
         let is_own_payment = !quoted.is_empty() || !payables.is_empty();
         // The peer reads the amount, so a similar name alone selects no trustline.
-        let payee = if party.is_approximate && !transaction.is_reversal { &Payer::default() } else { &party };
+        let is_unproven = party.is_approximate && (transaction.is_batch || !transaction.is_reversal);
+        let payee = if is_unproven { &Payer::default() } else { &party };
         let mut parts = Vec::new();
         if !is_own_payment || transaction.is_reversal || (is_marked && !receivables.is_empty()) {
             let cause = self.describe_currency(transaction).unwrap_or("it may be a return or a refund".into());
             parts = self.split_transaction(transaction, payee, &receivables, Role::UnclearDebit(cause));
-            parts.retain(|part| self.relations[&part.link].is_customer || is_marked);
+            parts.retain(|part| self.relations[&part.link].is_customer || (is_marked && !is_own_payment));
         }
-        if !transaction.is_reversal && (is_own_payment || !is_marked) {
-            // An announcement covers one debit of its own amount.
-            let get_key = |document: &KnownNumber| (document.link, document.number.clone());
-            quoted.retain(|item| self.may_be_announced(transaction, item) && !debited.contains(&get_key(item)));
-            let is_whole = Amount::sum_capped(quoted.iter().map(|item| item.amount)) == -transaction.amount;
-            let index = quoted.iter().position(|item| item.amount == -transaction.amount);
-            if index.is_some() || is_whole || (!quoted.is_empty() && self.describe_currency(transaction).is_some()) {
-                debited.extend(index.map_or(&quoted[..], |index| &quoted[index..=index]).iter().copied().map(get_key));
+        // A payer may write the word for a return itself, so a debit to a peer counts unless it returns that peer's money.
+        if !transaction.is_reversal || party.get_link().is_some() {
+            payables.retain(|invoice| party.get_link().is_none_or(|link| link == invoice.link));
+            let covered = self.take_announcements(transaction, &mut quoted, debited);
+            let is_announced = |invoice: &KnownNumber| {
+                let mut announcements = covered.iter().filter(|item| item.link == invoice.link);
+                announcements.any(|item| self.get_announcement(item).invoices.contains(&invoice.number))
+            };
+            payables.retain(|invoice| covered.is_empty() || (transaction.is_batch && !is_announced(invoice)));
+            if !covered.is_empty() && payables.is_empty() {
                 return if parts.is_empty() {
                     Err(Unassigned::Skipped("this firm has announced it"))
                 } else {
@@ -251,9 +290,21 @@ impl<'a> Classifier<'a> {
                 };
             }
             payables.extend(quoted);
-            let own_parts = self.split_transaction(transaction, payee, &payables, Role::OwnDebit).into_iter();
-            let may_pay = |relation: &Relation| relation.is_supplier || !relation.is_customer;
-            parts.extend(own_parts.filter(|part| may_pay(&self.relations[&part.link])));
+            // The peer may post its first invoice later.
+            let may_pay = |part: &Part| match &self.relations[&part.link] {
+                _ if is_own_payment => true,
+                Relation { is_customer: false, is_supplier, .. } => *is_supplier || !is_marked,
+                Relation { is_supplier, .. } => !is_marked && (*is_supplier || receivables.is_empty()),
+            };
+            parts.extend(
+                self.split_transaction(transaction, payee, &payables, Role::OwnDebit).into_iter().filter(may_pay),
+            );
+        }
+        if parts.is_empty() && transaction.is_reversal && party.links.is_empty() {
+            // These peers know the amount, since each has paid it.
+            let links = self.returned_payments.get(&-transaction.amount).into_iter().flatten().copied().collect();
+            let role = Role::UnclearDebit("it is a return that names no firm, and this one has paid its amount".into());
+            parts = self.split_transaction(transaction, &Payer { links, is_approximate: true }, &[], role);
         }
         let advice = match party.links.first() {
             _ if !parts.is_empty() => return Ok(parts),
@@ -268,6 +319,29 @@ impl<'a> Classifier<'a> {
             _ => return Err(Unassigned::Skipped("it is no payment to a firm with a trustline")),
         };
         Err(Unassigned::Unproven(advice))
+    }
+
+    /// Returns those of the `quoted` announcements that have the money of the debit `transaction`, and adds them to `debited`.
+    /// Each covers one debit of its own amount. `quoted` keeps the others that the debit may belong to.
+    fn take_announcements<'n>(
+        &self,
+        transaction: &BankTransaction,
+        quoted: &mut Vec<&'n KnownNumber>,
+        debited: &mut BTreeSet<(LinkId, String)>,
+    ) -> Vec<&'n KnownNumber> {
+        let get_key = |document: &&KnownNumber| (document.link, document.number.clone());
+        quoted.retain(|item| self.may_be_announced(transaction, item) && !debited.contains(&get_key(item)));
+        let (amount, total) = (-transaction.amount, Amount::sum_capped(quoted.iter().map(|item| item.amount)));
+        let has_all = total == amount
+            || (transaction.is_batch && total < amount)
+            || self.describe_currency(transaction).is_some();
+        let covered = match quoted.iter().position(|item| item.amount == amount) {
+            Some(index) => vec![quoted.remove(index)],
+            None if has_all => std::mem::take(quoted),
+            None => Vec::new(),
+        };
+        debited.extend(covered.iter().map(get_key));
+        covered
     }
 
     /// Returns one part with `role` for each trustline of `party` and of the documents `named`.

@@ -3,8 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use jiff::civil::Date as CivilDate;
+use sinbrook_formats::calendar::{to_civil_date, to_protocol_date};
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{Date, Document, DocumentKey, DocumentKind, Source};
+use sinbrook_protocol::ledger::{Date, Document, DocumentBody, DocumentKey, DocumentKind, ItemList, Source};
 
 use super::Account;
 use super::numbers::split_number;
@@ -93,6 +95,44 @@ impl EnteredCredits {
 }
 
 impl Account<'_> {
+    /// Returns the last day of the payments and credit notes that this firm's last complete export has taken out of the
+    /// balance, because they follow its day. Only a later export can restore them, since their numbers are used.
+    pub fn find_erased_credit_day(&mut self) -> Option<CivilDate> {
+        let (issuer, exported_day) = (self.view.side, to_protocol_date(self.get_exported_day()?));
+        let is_export = |document: &Document| matches!(&document.body, DocumentBody::Statement(part) if part.header.list == ItemList::Receivables);
+        let queue = &self.view.queued_documents;
+        let queued_count = queue.iter().rposition(is_export);
+        let list_newest = |kind| {
+            let mut numbers = self.log.list_numbers(issuer, kind, "", usize::MAX);
+            numbers.sort_unstable_by_key(|(_, sequence)| Reverse(*sequence));
+            numbers.into_iter().map(move |(number, _)| DocumentKey { issuer, kind, number })
+        };
+        let [statements, payments, credit_notes] =
+            [DocumentKind::Statement, DocumentKind::Payment, DocumentKind::CreditNote].map(list_newest);
+        let last_sequence = match queued_count {
+            Some(_) => u64::MAX,
+            None => {
+                statements
+                    .filter_map(|key| self.log.find_document(&key))
+                    .find(|record| is_export(&record.document))?
+                    .sequence
+            }
+        };
+        let queued = queue[..queued_count.unwrap_or_default()].iter();
+        let queued =
+            queued.filter(|document| matches!(document.get_kind(), DocumentKind::Payment | DocumentKind::CreditNote));
+        let mut last_day = queued.map(|document| document.get_date().unwrap_or(self.state.booked_at.get_date())).max();
+        for keys in [payments, credit_notes] {
+            let records = keys.filter_map(|key| self.log.find_document(&key));
+            for record in records.take_while(|record| record.booked_at.get_date() > exported_day) {
+                let entry_day = record.booked_at.get_date();
+                let day = record.document.get_date().map_or(entry_day, |date| date.min(entry_day));
+                last_day = last_day.max((record.sequence < last_sequence).then_some(day));
+            }
+        }
+        last_day.filter(|day| *day > exported_day).map(to_civil_date)
+    }
+
     /// Returns the payments that were typed before the source became `bank`, although its rows from `first_day` on may
     /// have them. The opening balance has only those that are dated before `bank_from`.
     pub(super) fn read_early_payments(&mut self, first_day: Date, bank_from: Option<Date>) -> EnteredCredits {

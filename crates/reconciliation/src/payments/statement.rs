@@ -216,12 +216,13 @@ pub fn plan_statements(
             view.read(logs, |account| {
                 let period = Period { source, old_day, new_day, exported_day: account.get_exported_day() };
                 let (entered, recent_payments, listed_numbers) = Default::default();
+                let format_start = account.find_format_start(format_hash);
                 AccountPlanner {
                     account,
                     firm,
                     options,
                     period,
-                    format_hash,
+                    format_start,
                     entered,
                     recent_payments,
                     listed_numbers,
@@ -315,7 +316,10 @@ fn classify_rows(
                         Role::UnclearDebit(_) => RETURN_LABEL,
                         Role::OwnDebit => OWN_DEBIT_LABEL,
                     };
-                    let prefix = format_prefix(label, transaction.value_date, transaction.amount);
+                    // The peer reads the number, and must not learn what other firms have got.
+                    let is_private = role == Role::OwnDebit && !is_from_peer;
+                    let row_amount = if is_private { Amount::ZERO } else { transaction.amount };
+                    let prefix = format_prefix(label, transaction.value_date, row_amount);
                     let item_index = (report_index, items.len());
                     let row = Row { item_index, key: key.clone(), role, amount, prefix, is_cancelled, file_dates };
                     rows_by_link.entry(link).or_default().push(row);
@@ -406,7 +410,8 @@ struct AccountPlanner<'a, 'b> {
     firm: &'a FirmView,
     options: &'a StatementOptions,
     period: Period,
-    format_hash: &'a str,
+    /// The first day since which all statements have had the formats of these files.
+    format_start: Option<Date>,
     /// The typed payments that may have the money of rows.
     entered: Option<EnteredCredits>,
     /// With the source `bank`, the other payments that were entered by hand.
@@ -443,11 +448,19 @@ impl AccountPlanner<'_, '_> {
         let mut earlier_prefixes = BTreeSet::new();
         for file_rows in rows.chunk_by(|first, second| first.item_index.0 == second.item_index.0) {
             let mut absent_counts = self.count_absent_payments(file_rows, &earlier_prefixes);
+            let file_prefixes = BTreeSet::from_iter(file_rows.iter().map(|row| row.prefix.as_str()));
             for group in file_rows.chunk_by(|first, second| first.prefix == second.prefix) {
-                let numbers = self.plan_group(group, &mut absent_counts);
+                let numbers = self.plan_group(group, &file_prefixes, &mut absent_counts);
                 new_numbers.entry(group[0].prefix.clone()).or_default().extend(numbers);
                 earlier_prefixes.insert((group[0].prefix.as_str(), group[0].file_dates.format_index));
             }
+        }
+        // Any file of the import may have booked a credit that another one cancels.
+        for group in
+            rows.chunk_by(|first, second| (first.item_index.0, &first.prefix) == (second.item_index.0, &second.prefix))
+        {
+            let booked_count = group.iter().filter(|row| !row.is_cancelled).count();
+            group.iter().filter(|row| row.is_cancelled).for_each(|row| self.plan_cancellation(row, booked_count));
         }
         let reports = &self.plan.reports;
         self.plan.documents[first_index..].sort_by_key(|planned| {
@@ -469,8 +482,8 @@ impl AccountPlanner<'_, '_> {
         earlier_prefixes: &BTreeSet<(&str, usize)>,
     ) -> BTreeMap<String, usize> {
         let (FileDates { first_day, last_day, format_index }, mut counts) = (rows[0].file_dates, BTreeMap::new());
-        let format_start = self.account.find_format_start(self.format_hash);
-        let has_earlier_format = |day| Some(day) <= self.period.old_day && format_start.is_none_or(|start| day < start);
+        let has_earlier_format =
+            |day| Some(day) <= self.period.old_day && self.format_start.is_none_or(|start| day < start);
         let booking_rows =
             rows.iter().filter(|row| self.period.source == Source::Bank && matches!(row.role, Role::Credit));
         let days = BTreeSet::from_iter(booking_rows.map(|row| self.get_item(row).transaction.value_date));
@@ -536,9 +549,36 @@ impl AccountPlanner<'_, '_> {
         &self.plan.reports[row.item_index.0].items[row.item_index.1]
     }
 
+    /// Returns the number and the invoices of each reported debit with the booking date and the amount of `row`, and with
+    /// a value date that its file, which has `file_prefixes`, does not show for that amount.
+    fn list_redated_debits(&mut self, row: &Row, file_prefixes: &BTreeSet<&str>) -> Vec<(String, Vec<String>)> {
+        let BankTransaction { value_date, booking_date, amount, .. } = self.get_item(row).transaction;
+        let (day, mut debits) = (to_protocol_date(booking_date).add_days(MAX_TRANSFER_DAYS), Vec::new());
+        // The number has the amount only if its file showed the peer's name, or an earlier release made it.
+        let amounts = [amount, Amount::ZERO].into_iter();
+        let prefixes = amounts.flat_map(|amount| {
+            list_nearby_days(value_date).map(move |day| format_prefix(OWN_DEBIT_LABEL, day, amount))
+        });
+        for prefix in prefixes.filter(|prefix| !file_prefixes.contains(prefix.as_str())) {
+            for number in self.account.list_row_numbers(DocumentKind::PendingCredit, &prefix) {
+                let document = self.account.find_own_document(DocumentKind::PendingCredit, &number);
+                if let Some(DocumentBody::PendingCredit(credit)) = document.map(|document| document.body) {
+                    let has_amount = credit.amount == row.amount || prefix.ends_with(&format!(" {} ", amount.abs()));
+                    debits.extend((credit.day == day && has_amount).then_some((number, credit.invoices)));
+                }
+            }
+        }
+        debits
+    }
+
     /// Plans the `rows` of one file whose numbers have the same prefix. Returns the numbers of those that are new to
     /// the log, and no longer only pending.
-    fn plan_group(&mut self, rows: &[Row], absent_counts: &mut BTreeMap<String, usize>) -> Vec<String> {
+    fn plan_group(
+        &mut self,
+        rows: &[Row],
+        file_prefixes: &BTreeSet<&str>,
+        absent_counts: &mut BTreeMap<String, usize>,
+    ) -> Vec<String> {
         let (prefix, id) = (&rows[0].prefix, self.account.view.id);
         let list_numbers = |kind| BTreeSet::from_iter(self.account.list_row_numbers(kind, prefix));
         let recording_kind =
@@ -570,12 +610,14 @@ impl AccountPlanner<'_, '_> {
             let document = kinds.into_iter().find_map(|kind| self.account.find_own_document(kind, number));
             others.push((number.clone(), document.map_or(Vec::new(), |document| document.get_named_invoices().into())));
         }
-        let (mut new_numbers, booked_count) = (Vec::new(), rows.iter().filter(|row| !row.is_cancelled).count());
+        if rows[0].role == Role::OwnDebit && numbers.iter().any(|number| !decided.contains(number)) {
+            others.extend(self.list_redated_debits(&rows[0], file_prefixes));
+        }
+        let mut new_numbers = Vec::new();
         for (row, number) in rows.iter().zip(numbers) {
             let is_pending = reported.contains(&number);
             self.listed_numbers.extend(is_pending.then(|| number.clone()));
             let action = if row.is_cancelled {
-                self.plan_cancellation(row, recorded.len() > booked_count);
                 continue;
             } else if decided.contains(&number) || self.options.archived_keys.contains(&row.key) {
                 Action::Skip("an earlier import has it")
@@ -608,6 +650,7 @@ impl AccountPlanner<'_, '_> {
         let day = Some(self.get_item(row).transaction.booking_date);
         let is_archived = day <= self.options.archived_days.get(&self.account.view.id).copied();
         let (origin, doubt) = match &row.role {
+            Role::OwnDebit if has_similar => return Action::Skip("an earlier file has a debit of its day and amount"),
             Role::OwnDebit => return Action::Report(CreditOrigin::OwnDebit, "the debtor has paid it".into()),
             Role::Credit => (CreditOrigin::UnclearCredit, None),
             Role::UnclearCredit(cause) => (CreditOrigin::UnclearCredit, Some(cause.clone())),
@@ -643,9 +686,14 @@ impl AccountPlanner<'_, '_> {
             };
         }
         let is_covered = day <= old_day || is_archived;
+        // Files of one format print one transfer alike, so its own bank reference may make this another one.
+        let has_new_reference = is_covered
+            && has_similar
+            && self.get_item(row).transaction.bank_reference.is_some()
+            && self.format_start.is_some_and(|start| Some(start) <= day);
         match doubt {
             _ if day < self.firm.bank_from => Action::Skip("it precedes the first day of the source"),
-            _ if is_covered && has_similar => Action::Skip("its day is booked"),
+            _ if is_covered && has_similar && !has_new_reference => Action::Skip("its day is booked"),
             None if is_covered => Action::Report(
                 origin,
                 similar_cause.unwrap_or("its day is booked, but the earlier files lacked it".into()),
@@ -656,8 +704,10 @@ impl AccountPlanner<'_, '_> {
         }
     }
 
-    /// Asks about a cancelled credit, if its day and amount have more payments than its file has booked rows.
-    fn plan_cancellation(&mut self, row: &Row, has_payment: bool) {
+    /// Asks about a cancelled credit, if its day and amount have more payments than the `booked_count` of its file.
+    fn plan_cancellation(&mut self, row: &Row, booked_count: usize) {
+        let payments = BTreeSet::from_iter(self.account.list_row_numbers(DocumentKind::Payment, &row.prefix));
+        let has_payment = payments.len() > booked_count;
         let prefix = row.prefix.replacen(CREDIT_LABEL, RETURN_LABEL, 1);
         let number = format_number(&prefix, self.account.view.id, &format!("cancelled {prefix}"));
         if has_payment && self.account.find_own_document(DocumentKind::PendingCredit, &number).is_none() {

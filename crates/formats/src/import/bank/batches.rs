@@ -38,7 +38,7 @@ impl BatchParts {
         transaction: &BankTransaction,
         unread_columns: &[Column],
     ) -> Option<String> {
-        let (total, words) = (transaction.amount, &VOCABULARY.words);
+        let (total, words) = (transaction.amount.abs(), &VOCABULARY.words);
         let is_split = |amounts: &[Amount]| amounts.len() > 1 && Amount::sum_capped(amounts.iter().copied()) == total;
         let has_parts = is_split(&self.cell_amounts)
             || (self.has_decimal_cell && self.cell_amounts.iter().all(|amount| *amount < total))
@@ -67,6 +67,7 @@ pub(super) fn mark_itemized_credits(transactions: &mut [BankTransaction], are_da
         if !is_dated {
             sums = (count + 1, Amount::sum_capped([sum, transaction.amount]));
         } else if count > 1 && sum == transaction.amount {
+            transaction.is_batch = true;
             transaction.ambiguity.get_or_insert_with(|| PARTS_AMBIGUITY.into());
         }
     }

@@ -118,17 +118,18 @@ fn read_period(
     })
 }
 
-/// Returns the first day of the period of `report`, or else the day after its previous closing or that of its opening.
+/// Returns the first day of the period of `report`, or the day after its previous closing if that is earlier.
 fn find_period_start(report: Node) -> Option<Date> {
+    let start = read_date(report, &["FrToDt/FrDtTm"]).ok().flatten();
     let find_balance_day = |balance: Node| {
         let day = read_date(balance, &["Dt/Dt", "Dt/DtTm"]).ok()??;
         match &*find_text(balance, &["Tp/CdOrPrtry/Cd"])? {
-            "OPBD" => Some(day),
-            "PRCD" => day.tomorrow().ok(),
+            "OPBD" if start.is_none() => Some(day),
+            // An opening balance that is dated before the period is the closing one of that day.
+            "OPBD" | "PRCD" => day.tomorrow().ok(),
             _ => None,
         }
     };
-    let start = read_date(report, &["FrToDt/FrDtTm"]).ok().flatten();
     start.into_iter().chain(find_elements(report, "Bal").into_iter().filter_map(find_balance_day)).min()
 }
 
@@ -157,6 +158,7 @@ fn read_entry(entry: Node, is_pending: bool, own_name: &str) -> Result<Vec<BankT
         set_charge(&mut transaction, &Vec::from_iter(details.iter().copied().chain([entry])))?;
         let counts = list_texts(entry, &["NtryDtls/Btch/NbOfTxs"]);
         let count = counts.iter().filter_map(|count| count.parse().ok()).fold(0, usize::saturating_add);
+        transaction.is_batch |= lacks_details || count > details.len().max(1);
         if lacks_details {
             transaction.ambiguity = Some("its details explain only a part of its amount".into());
         } else if count > details.len().max(1) {
@@ -223,6 +225,7 @@ fn read_details(
     other_references.retain(|reference| Some(reference) != bank_reference.as_ref());
     BankTransaction {
         ambiguity: (names.len() > 1).then(|| "it is a batch of several payers without their amounts".into()),
+        is_batch: names.len() > 1,
         counterparty: names.join(", "),
         reference: texts.join(", "),
         bank_reference,

@@ -100,11 +100,12 @@ pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankS
             || (transaction.amount < Amount::ZERO && words.debit_returns.has_phrase_of(&text));
         let is_unchanged = balances.unchanged_rows.contains(&row.number);
         let status_ambiguity = find_status_ambiguity(&cells, &row, &unread_columns);
-        transaction.ambiguity = (transaction.ambiguity.take())
-            .or(status_ambiguity)
-            .or(section_ambiguity)
-            .or_else(|| parts.find_ambiguity(&cells, &row, &transaction, &unread_columns))
-            .or_else(|| is_unchanged.then(|| "it leaves the balance unchanged, and may have moved no money".into()));
+        let batch_ambiguity = parts.find_ambiguity(&cells, &row, &transaction, &unread_columns);
+        transaction.is_batch = batch_ambiguity.is_some();
+        transaction.ambiguity =
+            (transaction.ambiguity.take()).or(status_ambiguity).or(section_ambiguity).or(batch_ambiguity).or_else(
+                || is_unchanged.then(|| "it leaves the balance unchanged, and may have moved no money".into()),
+            );
         transaction.currency = transaction.currency.or_else(|| heading_currency.clone());
         if includes_charges {
             transaction.charge = Amount::ZERO;

@@ -94,3 +94,12 @@ fn counts_no_charge_that_either_level_lists_as_separate() {
         assert_eq!(parse_files(&[&file])[0].items[0].charge.0, expected);
     }
 }
+
+#[test]
+fn starts_a_stated_period_after_the_day_of_an_earlier_opening_balance() {
+    let period = "<FrToDt><FrDtTm>2027-01-11T00:00:00</FrDtTm></FrToDt>";
+    for (balance_day, expected) in [(11, 11), (10, 11), (8, 9)] {
+        let file = build_camt("A", [balance_day, 11], [0, 5, 5], period);
+        assert_eq!(find_first_day(&parse_files(&[&file])).unwrap().day(), expected);
+    }
+}

@@ -66,6 +66,9 @@ pub struct BankTransaction {
     pub is_reversal: bool,
     /// Why the file does not prove its amount or its direction.
     pub ambiguity: Option<String>,
+    /// It may be the sum of transfers with several parties, whose names and texts it then has.
+    #[serde(skip)]
+    pub is_batch: bool,
     /// Further names of the other party, such as the debtor behind an ultimate debtor.
     #[serde(skip)]
     pub other_names: Vec<String>,

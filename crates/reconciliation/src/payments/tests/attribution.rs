@@ -77,7 +77,7 @@ fn skips_a_debit_only_if_an_announcement_has_its_money() {
     ]);
     assert_scenarios("invoice INV-1 1000; pay P 1000 INV-1", &[
         ("10526: return on an attested day", "posted-through 8; import: 6,Corner Bakery,-1000,Return INV-1", "0/0 ?-1000"),
-        ("return on an exported day", "empty-export 8; source typed; import: 6,Corner Bakery,-1000,Return INV-1", "0/0"),
+        ("return on an exported day", "empty-export 15; source typed; import: 6,Corner Bakery,-1000,Return INV-1", "0/0"),
     ]);
 }
 
@@ -150,5 +150,61 @@ fn asks_about_a_row_that_a_payment_by_hand_may_have() {
         ("late cheque", &format!("import 14 14: 7,Landlord,-5,A; pay! P 400 INV-1; {}", import(27, "INV-1")), "1000/0 ?400"),
         ("another invoice", &format!("import 14 14: 7,Landlord,-5,A; pay! P 400 INV-1; {}", import(18, "INV-2")), "600/0"),
         ("much later", &format!("import 14 14: 7,Landlord,-5,A; pay! P 400; {}", import(27, "Flour")), "600/0"),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn reports_each_debit_to_a_supplier_once() {
+    let dated = "Booking date,Value date,Name,Amount,Text\n2027-01-09,2027-01-08,Corner Bakery,-400,Bill M-1";
+    let batch = "Date,Name,Text,Detail,Amount\n2027-01-09,Corner Bakery,Transfers,,-3520\n,,M-2,100.00,\n,,Salary,3420.00,";
+    assert_scenarios("bill M-1 1000; bill M-2 100", &[
+        ("12105: two formats", "import: 9,Corner Bakery,-400,M-1; import: 9,CORNER BAKERY LTD,-400,Bill M-1", "-1100/-700"),
+        ("another value date", &format!("import: 9,Corner Bakery,-400,M-1; import: {dated}; import: {dated}"), "-1100/-700"),
+        ("two transfers", "import: 9,Corner Bakery,-400,M-1; import: 9,Corner Bakery,-400,M-1 / 9,Corner Bakery,-400,M-1 rest", "-1100/-300"),
+        ("two days", "import: 8,Corner Bakery,-400,M-1; import: 9,Corner Bakery,-400,M-1", "-1100/-300"),
+        ("12116: batch", &format!("import: {batch}"), "-1100/-1000"),
+        ("first with the name", "import: 9,Corner Bakery,-400,M-1; import: 9,Factor plc,-400,M-1; import: 9,Factor plc,-400,M-1", "-1100/-700"),
+        ("first without the name", "import: 9,Factor plc,-400,M-1; import: 9,Corner Bakery,-400,M-1", "-1100/-700"),
+        ("12120: word for a return", "import: 9,Corner Bakery,-400,M-1 abzgl. Storno 5", "-1100/-700"),
+        ("word for a refund", "import: 9,Corner Bakery,-400,Flour less refund; dismiss", "-1100/-700"),
+    ]);
+    assert_scenarios("invoice A-1 50", &[
+        ("12110: before its bill", "import: 9,Corner Bakery,-400,M-1; dismiss; bill M-1 1000", "-950/-550"),
+        ("a refund", "import: 9,Corner Bakery,-400,Refund; dismiss; bill M-1 1000", "-950/-950"),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn asks_about_a_cancelled_credit_in_any_order_of_the_files() {
+    let (booked, cancelled) = ("6,Corner Bakery,200,A", "Date,Name,Amount,Text,Status\n2027-01-06,Corner Bakery,200,A,Cancelled");
+    assert_scenarios("source bank 2; invoice INV-1 1000", &[
+        ("12115", &format!("import 6 2: {cancelled} + {booked}"), "800/800 ?-200"),
+        ("other order", &format!("import 6 2: {booked} + {cancelled}"), "800/800 ?-200"),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn leaves_books_only_with_an_export_of_all_booked_credits() {
+    assert_scenarios("invoice INV-1 1000", &[
+        ("10504", "source bank 2; import 9 2: 8,Corner Bakery,500,A; empty-export 6; source bank 7 fails 01-08; empty-export 8; source bank 9", "0/0"),
+        ("credit note", "credit-note N 100; source books; empty-export 14; source typed fails 01-15", "0/0"),
+        ("booked after the export", "empty-export 6; source typed; pay P 100; source books; source typed", "-100/0"),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn asks_about_rows_that_only_their_amount_or_bank_reference_identifies() {
+    let build_file = |reference| format!("Date,Transaction ID,Name,Amount,Text\n2027-01-06,{reference},Corner Bakery,200,A");
+    let [first, second] = ["B7", "B8"].map(build_file);
+    assert_scenarios("source bank 2; invoice INV-1 1000", &[
+        ("11407: anonymous return", "import 6 2: 6,Corner Bakery,200,A; import 7: 7,,-200,RETURNED CHEQUE; returned", "1000/800"),
+        ("in the file of its payment", "import 7 2: 6,Corner Bakery,200,A / 7,,-200,RETURNED CHEQUE", "800/800 ?-200"),
+        ("another amount", "import 7 2: 6,Corner Bakery,200,A / 7,,-70,RETURNED CHEQUE", "800/800"),
+        ("11509: equal credit of another file", &format!("import 6 2: {first}; import 6: {second}; import 6: {first}"), "800/600 ?200"),
+        ("in another format", &format!("import 6 2: 6,Corner Bakery,200,A; import 6: {second}"), "800/800"),
     ]);
 }

@@ -170,6 +170,10 @@ impl Mill {
         let parse_amount = |text: &str| text.parse::<Amount>().unwrap();
         let (issuer, number, body) = match words[..] {
             ["source", source, ref days @ ..] => {
+                let erased_day = self.list_views()[index].read(self, |account| account.find_erased_credit_day());
+                if let Some(day) = erased_day.unwrap().filter(|_| source != "books") {
+                    return Err(format!("no export has {day}"));
+                }
                 self.firm.source = serde_json::from_value(json!(source)).unwrap();
                 self.firm.bank_from = days.first().map(|day| parse_day(day));
                 let day = self.firm.bank_from.and_then(|day| day.yesterday().ok());
