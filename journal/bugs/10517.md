@@ -1,9 +1,9 @@
-# 10517: A queued credit note that is dated within the last export vanishes
+# 10517: A queued document of a covered day vanishes
 
 - **Status:** fixed.
-- **Found by:** a tester, which is a model.
-- **Symptom:** It was neither saved nor refused, and its invoice was set off.
-- **Cause:** Its pending credit had its issue date, which the ledger took as covered.
-- **Fix:** A credit note of a covered day is pending from the first open day, like a payment.
-- **Cost:** One that the last export has already counts twice until the next export.
-- **Test:** checks/finds/books/queued_credit_note_vanishes.py.
+- **Found by:** a tester, which is a model, on real nodes of 3634e900.
+- **Symptom:** A credit note that is dated within the last export is answered `queued`, and then neither saved nor refused. It is also the silent part of bug 10104.
+- **Cause:** `resolve_document` deleted a document that the ledger answered with `Covered`.
+- **Fix:** Each stored document that is not saved is listed as refused.
+- **Cost:** Queued rows of a file whose day the source has by then are listed too.
+- **Test:** `books/queued_credit_note_vanishes`.

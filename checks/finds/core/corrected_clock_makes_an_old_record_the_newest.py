@@ -1,4 +1,3 @@
-# Expected failure: bug 10103
 """A supplier's clock was a day ahead, and is corrected. It later queues an invoice of 900.00 for an absent customer, and both other holders confirm it.
 After the loss of the ledger, the customer's older record has the highest stamp, so the invoice is neither saved nor listed."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 11404
 """Known (K4). A queued invoice is refused for its limit while its owner does not look, and the issuer then loses its ledger, with three holders online.
 The invoice is neither saved, nor queued, nor listed as refused."""
 

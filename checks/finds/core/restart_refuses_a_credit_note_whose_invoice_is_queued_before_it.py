@@ -1,4 +1,3 @@
-# Expected failure: bug 10111
 """A queued invoice and its credit note wait for the holders, and a later invoice passes them. The issuer crashes before it sees that entry.
 Its catch-up takes the credit note for rejected and refuses it as naming an unknown invoice, which is then saved."""
 

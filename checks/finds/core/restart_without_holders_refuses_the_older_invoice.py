@@ -1,4 +1,3 @@
-# Expected failure: bug 9502
 """Known (9502). A supplier restarts with a queued invoice while two of its three holders are off.
 A later invoice passes it and takes the limit, so the older one is refused."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10108
 """A backup has a queued invoice of 900.00, which its issuer then withdraws and issues again. Both connected holders confirm that.
 After a restore of the backup, the invoice is neither saved, nor queued, nor listed as refused."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10102
 """A supplier queues a batch of invoices for an absent customer. Two of its three holders confirm all of them, and the third is behind a slow link.
 After the loss of the ledger, the node takes the outbox of that third holder, and the other invoices are neither saved nor listed."""
 

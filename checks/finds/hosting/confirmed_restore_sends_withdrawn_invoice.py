@@ -1,4 +1,3 @@
-# Expected failure: bug 10315
 """Two of three holders store the withdrawal of a queued invoice. The firm loses its disk, restores a backup while they are off, sees an empty
 outbox and confirms. The third holder then returns the invoice from its older record, and the node saves it without waiting for half of them."""
 

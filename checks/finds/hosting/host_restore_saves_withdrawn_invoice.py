@@ -1,4 +1,3 @@
-# Expected failure: bug 10306
 """A hosted firm withdraws a queued invoice, and its three holders on the same host all store that. The host loses its disk and imports its
 backups. The restored holders vouch for each other, so the firm resumes without a confirmation and saves the withdrawn invoice."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10202
 """After a theft the owner runs `recover`, `replace-key` and `run`. The node still has the old key, but does not decrypt its holders' record
 with it, so every setting, payment run and numbered export is lost, and the confirmation overwrites the record."""
 

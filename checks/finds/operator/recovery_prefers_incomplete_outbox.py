@@ -1,4 +1,3 @@
-# Expected failure: bug 10201
 """Two holders have all queued invoices, and a third, behind a slower link, is still receiving them when the disk is lost. `recover` takes the
 outbox only from the record with the latest stamp, which is that incomplete one, so the other queued invoices vanish without a refusal."""
 

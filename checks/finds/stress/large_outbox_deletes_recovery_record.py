@@ -1,4 +1,3 @@
-# Expected failure: bug 11102
 # Not in CI: it takes minutes or gigabytes
 """Queued invoices for offline customers make the recovery record larger than half of a holder's 96 MiB. All three holders then refuse
 the next snapshot, and the node tells each to delete its complete record, with no warning. A lost disk then loses every decision and

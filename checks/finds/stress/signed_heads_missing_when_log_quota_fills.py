@@ -1,4 +1,3 @@
-# Expected failure: bug 11109
 # Not in CI: it takes minutes or gigabytes
 """The holders' 32 MiB for logs fill up during one upload. The trustlines that this upload has not reached then get neither their entries nor
 their signed heads, although `recovery --store` reports every holder as current. If both ends then lose data, nothing reports the lost invoices (O2)."""

@@ -5,8 +5,8 @@
 
 use crate::{
     Amount, DocumentKey, DocumentRecord, DocumentState, LedgerMessage, LiftId, LinkId, Operation, OutboxRecord,
-    Outcome, Position, Queue, Refusal, Rejection, RequestId, Reservation, Row, RowChanges, SignedHead, Signer,
-    StoredEntry, SubmitError, Time,
+    Outcome, Position, Queue, Refusal, RequestId, Reservation, Row, RowChanges, SignedHead, Signer, StoredEntry,
+    SubmitError, Time,
 };
 
 /// One connection of a link. An effect for an earlier connection is dropped.
@@ -51,9 +51,9 @@ pub enum ReservationStage {
 pub enum LedgerEffect {
     /// Answer a submitted document.
     Reply(RequestId, Result<DocumentState, SubmitError>),
-    /// The stored document at this outbox position is refused at this time. If [`Effects::has_holders`], call
+    /// The stored document at this outbox position is refused. If [`Effects::has_holders`], call
     /// [`Replica::list_refusal`](crate::Replica::list_refusal) once the loss of this disk cannot undo that.
-    Refused(LinkId, u64, Rejection, Time),
+    Refused(u64, Box<Refusal>),
     /// Send a message.
     Send(ConnectionId, LedgerMessage),
     /// The follower's log is durable, so it can announce its head.
@@ -91,6 +91,8 @@ pub trait Effects {
     fn get_currency(&self) -> Option<&str>;
     /// Returns whether partners store a copy of the outbox, which could return a refused document.
     fn has_holders(&self) -> bool;
+    /// Returns whether the outboxes of all trustlines have reached their share of the node's memory.
+    fn are_outboxes_full(&self) -> bool;
     /// Emits `effect` at once.
     fn emit(&mut self, effect: LedgerEffect);
     /// Emits `effect` once every write that effects wait for is durable.

@@ -81,8 +81,8 @@ pub enum SubmitError {
     /// The trustline refuses it. The cause is never `Duplicate` or `Blocked`.
     #[error(transparent)]
     Rejected(#[from] Rejection),
-    /// Too many documents of this trustline are not saved yet.
-    #[error("the trustline's outbox is full ({0} documents)")]
+    /// Too many documents of this trustline, or of all together, are not saved yet.
+    #[error("the outbox is full ({0} documents of this trustline are queued)")]
     OutboxFull(usize),
     /// The result depends on entries that an old disk may lack.
     #[error("a queued document has this number with other content, and the trustline has not caught up with the peer")]

@@ -12,6 +12,17 @@ pub fn map_large_blocks() {
     }
 }
 
+/// Returns how many bytes the process may allocate, which a host limits.
+pub fn get_memory_limit() -> usize {
+    cfg_select! {
+        unix => {
+            let limit = rustix::process::getrlimit(rustix::process::Resource::Data).current;
+            limit.and_then(|bytes| bytes.try_into().ok()).unwrap_or(usize::MAX)
+        }
+        windows => { usize::MAX }
+    }
+}
+
 /// Returns the free pages between the smaller blocks. It visits all free blocks of the process.
 pub fn release_free_pages() {
     // SAFETY: The call takes no pointer, and locks the allocator itself.

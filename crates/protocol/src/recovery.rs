@@ -44,14 +44,18 @@ pub const LOCATOR_KEY: &str = "local/locator";
 pub const RELAYS_KEY: &str = "local/relays";
 /// The local record that makes the next start enter restored mode.
 pub const RESTORE_KEY: &str = "local/must-restore";
-/// The local record that makes a restored node take its logs only from the other ends, which ends a conflict of logs.
+/// The local record that makes a restored node take a log only from the other end, if that is connected or had a conflict.
 pub const IGNORED_LOGS_KEY: &str = "local/ignored-logs";
+/// The local record of a restore whose list of holders comes from a partner or a backup, so that it may have grown since.
+/// If no partner can dial the firm, the new holders never answer, so a list with vacancies needs the owner's confirmation.
+pub const OLD_LOCATOR_KEY: &str = "local/old-locator";
+/// The local record with the bytes of the signing key that the import of a moved firm has made. The firm may have run
+/// under the previous key after its export, so such segments count.
+pub const MOVED_KEY: &str = "local/moved";
 /// The section that names each withdrawn or refused document of the outbox as `trustline/position`.
 pub const ENDED_SECTION: &str = "ended_documents";
-/// The value for a withdrawn document in [`ENDED_SECTION`].
+/// The value for a withdrawn document in [`ENDED_SECTION`] starts with this.
 pub const WITHDRAWN: &[u8] = b"withdrawn";
-/// The value for a refused one starts with this. Its encoded [`Rejection`](crate::ledger::Rejection) and time may follow.
-pub const REFUSED: &[u8] = b"refused";
 
 const NONCE_BYTES: usize = 24;
 

@@ -37,8 +37,7 @@ pub enum Write {
     },
     /// Inserts or replaces an unfinished lift, or deletes it if the record is `None`.
     Lift(LiftId, Option<Box<LiftRecord>>),
-    /// Keeps a refusal for the node's owner. It directly follows the deletion of its document from the outbox. The core
-    /// does not read it back.
+    /// Keeps a refusal for the node's owner. The core does not read it back.
     Refusal(Box<Refusal>),
     /// Keeps a split for the node's owner, replacing one with the same `lift_id`. The core does not read it back.
     Split(Box<Split>),

@@ -233,10 +233,10 @@ impl Service {
     /// Removes refusal `id` from the list.
     pub async fn dismiss_refusal(&self, id: i64) -> Result<(), ServiceError> {
         let found = self.read_ledger(move |reader| Ok(reader.read_refusals(Some(id.saturating_add(1)), 1)?)).await?;
-        if found.first().is_none_or(|(found_id, _)| *found_id != id) {
+        let Some((_, refusal)) = found.into_iter().find(|(found_id, _)| *found_id == id) else {
             return Err(ServiceError::not_found(format!("there is no refusal {id}")));
-        }
-        self.engine.update(move |node| node.dismiss_refusal(id)).await;
+        };
+        self.engine.update(move |node| node.dismiss_refusal(id, &refusal)).await;
         Ok(())
     }
 

@@ -5,7 +5,7 @@ use std::path::Path;
 use sinbrook_engine::peer::fetch_locator;
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_platform::files::{attach_path, create_private_directory, write_private_file};
-use sinbrook_protocol::recovery::{IGNORED_LOGS_KEY, Locator, RecoveryKey};
+use sinbrook_protocol::recovery::{IGNORED_LOGS_KEY, Locator, OLD_LOCATOR_KEY, RecoveryKey};
 use sinbrook_protocol::storage::{Record, Write, WriteBatch};
 use sinbrook_protocol::{PublicKey, Signer};
 use sinbrook_reports::create_books;
@@ -85,6 +85,7 @@ impl FoundRecord {
             PeerRecord { given_address: Some(address), ..PeerRecord::default() }.encode_addresses(partner_key);
         writes.push(Write::Record(Record { key, stamp: read_wall_clock(), value }.into()));
         let marker = Record { key: IGNORED_LOGS_KEY.into(), stamp: read_wall_clock(), value: Some(Vec::new()) };
+        writes.push(Write::Record(Record { key: OLD_LOCATOR_KEY.into(), ..marker.clone() }.into()));
         writes.extend(self.ignores_logs.then(|| Write::Record(marker.into())));
         let mut store = Store::open_locked(data_directory, lock)?;
         store.commit(WriteBatch { writes })?;

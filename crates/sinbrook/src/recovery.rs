@@ -21,7 +21,7 @@ use crate::terminal::Stdout;
 pub enum Command {
     /// Show which partners store the recovery record, and when they last did
     Recovery {
-        /// Store the latest entries now, instead of within five minutes
+        /// Store the latest entries now, instead of within three seconds
         #[arg(long)]
         store: bool,
         #[command(flatten)]

@@ -10,7 +10,7 @@ use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_platform::files::{
     attach_path, create_private_directory, read_text_file, remove_temporary_files, write_private_file,
 };
-use sinbrook_protocol::recovery::RESTORE_KEY;
+use sinbrook_protocol::recovery::{MOVED_KEY, OLD_LOCATOR_KEY, RESTORE_KEY};
 use sinbrook_protocol::{Digest, Identity, PublicKey, Signer};
 use sinbrook_reports::create_books;
 use sinbrook_sqlite::checksums::{TrustedPages, fill_checksums};
@@ -79,8 +79,8 @@ pub fn restore_backup(
         let text = new_key_text.insert(format!("{}\n{}", key_text.trim_end(), generate_key_line()));
         key_order = KeyOrder::OwnIsNewer(parse_identity(text).expect("the lines are valid").get_signing_key());
     }
-    if let KeyOrder::OwnIsNewer(_) = key_order {
-        end_secrets_of_replaced_key(ledger.path(), is_export)?;
+    if let KeyOrder::OwnIsNewer(new_key) = key_order {
+        end_secrets_of_replaced_key(ledger.path(), new_key, is_export)?;
     }
     let mut notes = Vec::new();
     let new_config_text = choose_settings(data_directory, &identity, (&config, &config_text), key_order, &mut notes)?;
@@ -254,7 +254,7 @@ fn extract_files(path: &Path) -> Result<BTreeMap<String, String>, StoreError> {
         .execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA secure_delete = ON; BEGIN")?;
     database::import_backup(&connection, |name| files.get(name).cloned())?;
     if !files.contains_key(EXPORT_MARKER_NAME) {
-        connection.execute("REPLACE INTO records VALUES (?, 0, x'')", [RESTORE_KEY])?;
+        connection.execute("REPLACE INTO records VALUES (?, 0, x''), (?, 0, x'')", [RESTORE_KEY, OLD_LOCATOR_KEY])?;
     }
     connection.execute_batch("DROP TABLE files; COMMIT")?;
     Ok(files)
@@ -262,12 +262,13 @@ fn extract_files(path: &Path) -> Result<BTreeMap<String, String>, StoreError> {
 
 /// Deletes the logins, unused invitations and waiting acceptances of the ledger at `path`, whose key is replaced. The key
 /// that follows an export has a phrase that nobody has seen.
-fn end_secrets_of_replaced_key(path: &Path, is_export: bool) -> Result<(), StoreError> {
+fn end_secrets_of_replaced_key(path: &Path, new_key: PublicKey, is_export: bool) -> Result<(), StoreError> {
     let connection = Connection::open(path)?;
     connection.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA secure_delete = ON")?;
     if is_export {
         let sql = "REPLACE INTO records VALUES ('settings/contacts/needs_phrase', ?, CAST('true' AS BLOB))";
         connection.execute(sql, [read_wall_clock().0])?;
+        connection.execute("REPLACE INTO records VALUES (?, 0, ?)", (MOVED_KEY, new_key.0))?;
     }
     Ok(connection.execute_batch(
         "DELETE FROM records WHERE value IS NOT NULL AND (key GLOB 'settings/contacts/acceptances/*'

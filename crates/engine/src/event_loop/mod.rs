@@ -36,6 +36,7 @@ use links::Links;
 use mio::{Events, Poll, Token, Waker};
 use requests::Requests;
 use signer::ParallelSigner;
+use sinbrook_platform::memory::get_memory_limit;
 use sinbrook_platform::random::generate_random_bytes;
 use sinbrook_platform::scheduling::{PriorityGuard, SchedulingMonitor, ThreadPriority, set_timer_slack};
 use sinbrook_protocol::discovery::RunQueue;
@@ -147,6 +148,7 @@ impl Engine {
         let signer = ParallelSigner::new(identity);
         let mut node = Node::new(clock.read_time(), options, Box::new(signer.clone()), archive, stored_state);
         node.set_wall_clock_offset(clock.read_time(), clock.read_wall_clock_offset());
+        node.set_memory_limit(get_memory_limit());
         node.start_recovery(clock.read_time(), recovery_options);
         let mut engine = Self {
             unserved_links: { peers.watch_own_announcement().borrow().is_relay }.then(BTreeSet::new),

@@ -4,7 +4,7 @@
 //! the client was told, and its retry is idempotent.
 
 use super::outbox::PendingDocument;
-use super::{Clocks, Phase, Replica};
+use super::{Clocks, Phase, Replica, WINDOW_ENTRIES};
 use crate::{
     Document, DocumentBody, DocumentKind, DocumentRecord, DocumentState, Effects, LedgerEffect, OutboxRecord, Refusal,
     Rejection, ReleaseTarget, RequestId, StoredEntry, Submission, SubmitError,
@@ -59,19 +59,24 @@ impl Replica {
     }
 
     fn add_document(&mut self, mut submission: Submission, effects: &mut dyn Effects) -> Result<u64, SubmitError> {
-        let list_matches = || self.outbox.list_matches(submission.document.get_kind(), &submission.document.number);
-        let repeated = list_matches().find(|(_, pending)| submission.is_repeat_of(pending.get_document()));
-        let repeated = repeated.map(|(position, _)| position);
-        if let Some(position) = repeated.or_else(|| self.outbox.find_yearly_match(&submission.document)) {
+        let (kind, number) = (submission.document.get_kind(), &submission.document.number);
+        // A refusal that waits for the holders has freed its number, and its cause may have ended.
+        for position in Vec::from_iter(self.outbox.list_matches(kind, number).map(|(position, _)| position)) {
+            self.list_refusal(position, effects);
+        }
+        if let Some(position) = self.find_repeated_position(&submission) {
             let raises_limit = submission.options.raises_limit;
             self.update_record(position, effects, |record| record.submission.options.raises_limit |= raises_limit);
             return Ok(position);
         }
-        if list_matches().any(|(_, pending)| pending.is_stored || pending.is_blocked) {
+        if self.outbox.list_matches(kind, number).any(|(_, pending)| pending.is_stored || pending.is_blocked) {
             return Err(self.get_pending_conflict());
         }
-        if self.outbox.get_documents().len() >= MAX_PENDING_DOCUMENTS {
-            return Err(SubmitError::OutboxFull(MAX_PENDING_DOCUMENTS));
+        // The documents for absent peers must not stop those that leave at once.
+        let pending_count = self.outbox.get_documents().len();
+        let is_leaving = self.is_synced() && pending_count < WINDOW_ENTRIES;
+        if pending_count >= MAX_PENDING_DOCUMENTS || (effects.are_outboxes_full() && !is_leaving) {
+            return Err(SubmitError::OutboxFull(pending_count));
         }
         self.complete_document(&mut submission, effects).map_err(|rejection| {
             let has_invoices = !submission.document.get_named_invoices().is_empty();
@@ -83,6 +88,24 @@ impl Replica {
         }
         let record = OutboxRecord { submission, precedes_missing_entries: self.is_log_complete(), is_outdated: false };
         Ok(self.outbox.insert(record, None))
+    }
+
+    fn find_repeated_position(&self, submission: &Submission) -> Option<u64> {
+        let mut matches = self.outbox.list_matches(submission.document.get_kind(), &submission.document.number);
+        let repeated = matches.find(|(_, pending)| submission.is_repeat_of(pending.get_document()));
+        repeated.map(|(position, _)| position).or_else(|| self.outbox.find_yearly_match(&submission.document))
+    }
+
+    /// Returns the position of the document of an earlier run that `submission` is the first of this run to resume.
+    pub fn find_resumed_position(&self, submission: &Submission) -> Option<u64> {
+        let position = self.find_repeated_position(submission)?;
+        let pending = self.outbox.get(position).filter(|_| self.outbox.find_rejection(position).is_none())?;
+        (pending.is_loaded && !pending.is_submitted && !pending.record.is_outdated).then_some(position)
+    }
+
+    /// Returns an estimate of the memory that the pending documents take, also at the next start.
+    pub fn count_outbox_bytes(&self) -> usize {
+        self.outbox.count_bytes()
     }
 
     /// Returns the error for a number that a queued document has with other content. If the disk may be old, the new
@@ -181,7 +204,9 @@ impl Replica {
         let rejection = match rejection {
             Rejection::Blocked => return self.block_document(position, effects),
             Rejection::NotOpen if !has_peer_opened => return self.block_document(position, effects),
-            Rejection::Invalid(_) if self.names_earlier_document(position, document, |named| named.was_blocked) => {
+            Rejection::Invalid(_)
+                if self.names_earlier_document(position, document, |named| named.was_blocked || named.is_loaded) =>
+            {
                 return self.block_document(position, effects);
             }
             Rejection::Invalid(_) | Rejection::OverLimit { .. } if self.waits_for_opening(position) => {
@@ -293,7 +318,7 @@ impl Replica {
         Some(result)
     }
 
-    fn find_saved_result(
+    pub(super) fn find_saved_result(
         &self,
         submission: &Submission,
         effects: &dyn Effects,
@@ -314,17 +339,13 @@ impl Replica {
     ) {
         let Some(pending) = self.outbox.get(position) else { return };
         self.report_delayed_hold(position, effects);
-        // A document whose day the source has already needs no attention, but only the own log proves that.
-        let is_skipped = |rejection: &Rejection| {
-            *rejection == Rejection::Covered
-                && self.try_document(self.get_latest_state(), pending.get_document(), &mut self.get_history(effects))
-                    == Err(Rejection::Covered)
-        };
         match result {
             Err(_) if self.outbox.find_rejection(position).is_some() => {}
-            Err(rejection) if pending.is_stored && !is_skipped(&rejection) => {
+            Err(rejection) if pending.is_stored => {
                 let refused_at = pending.earlier_rejection.as_ref().map_or(clocks.wall_time, |earlier| earlier.1);
-                effects.emit(LedgerEffect::Refused(self.connection.link, position, rejection.clone(), refused_at));
+                let (link, document) = (self.connection.link, pending.get_document().clone());
+                let refusal = Refusal { link, document, rejection: rejection.clone(), refused_at };
+                effects.emit(LedgerEffect::Refused(position, refusal.into()));
                 self.outbox.mark_refused(position, (rejection, refused_at));
                 if !effects.has_holders() {
                     self.list_refusal(position, effects);

@@ -5,7 +5,9 @@
 use super::history::StoredHistory;
 use super::outbox::PendingDocument;
 use super::{Clocks, Phase, Replica};
-use crate::{Effects, Entry, Head, OutboxRecord, Rejection, Side, Signature, SignedHead, StoredEntry};
+use crate::{
+    Document, Effects, Entry, Head, OutboxRecord, Rejection, Side, Signature, SignedHead, StoredEntry, Submission, Time,
+};
 
 impl Replica {
     /// Returns whether no comparison of the logs has started, which an import must precede.
@@ -16,6 +18,11 @@ impl Replica {
     /// Returns whether `entries` replace no entry of the tail, which the follower may have acknowledged since a loss.
     pub fn matches_tail<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> bool {
         self.tail.iter().zip(entries).all(|(own, entry)| own.stored.entry == *entry)
+    }
+
+    /// Returns whether the peer has signed `signed`.
+    pub fn is_signed_by_peer(&self, signed: &SignedHead, effects: &dyn Effects) -> bool {
+        self.verify_head(self.get_peer_signing_key(), signed, effects).is_ok()
     }
 
     /// Appends and confirms `entries`, which continue the confirmed log and lead to `peer_head`, if that is given.
@@ -71,47 +78,70 @@ impl Replica {
         self.outbox.list_range(start..u64::MAX).filter(|(_, pending)| pending.is_stored).map(|(position, _)| position)
     }
 
-    /// Queues `record` at outbox `position`. A complete recovery record is newer than any entry that precedes that
-    /// position, so without `precedes_missing_entries` only a later entry makes the document outdated.
+    /// Returns whether `record` at outbox `position` of a holder's copy is news: the log lacks it, and the outbox has no
+    /// copy that prevails.
+    pub fn lacks_document(&self, position: u64, record: &OutboxRecord, effects: &dyn Effects) -> bool {
+        let Submission { document, .. } = &record.submission;
+        let prevails = |(other, pending): (u64, &PendingDocument)| {
+            // A client may have repeated the document at another position. An ending of the lower one leaves the higher.
+            let is_older = other < position || (other == position && pending.record != *record);
+            let is_copy = other == position || record.submission.is_repeat_of(pending.get_document());
+            is_copy && (!is_older || self.has_caught_up || pending.is_submitted)
+        };
+        !matches!(self.find_saved_result(&record.submission, effects), Some(Ok(_)))
+            && !self.outbox.list_matches(document.get_kind(), &document.number).any(prevails)
+    }
+
+    /// Queues `record` at outbox `position`, in place of its copies, where it waits for the holders. A complete recovery
+    /// record is newer than any entry that precedes that position, so without `precedes_missing_entries` only a later
+    /// entry makes the document outdated.
     pub fn import_document(&mut self, position: u64, mut record: OutboxRecord, effects: &mut dyn Effects) {
-        // A client may have repeated the document in another run, at another position.
-        let document = &record.submission.document;
-        let mut matches = self.outbox.list_matches(document.get_kind(), &document.number);
-        let is_queued =
-            matches.any(|(other, pending)| other != position && record.submission.is_repeat_of(pending.get_document()));
-        drop(matches);
-        let is_other =
-            |pending: &PendingDocument| pending.get_document().get_key(self.side) != document.get_key(self.side);
-        // Another run has used the position for another document.
-        let position = (position..).find(|&next| !self.outbox.get(next).is_some_and(is_other)).unwrap_or(position);
-        if is_queued || self.outbox.get(position).is_some_and(|pending| !pending.requests.is_empty()) {
-            return;
+        let matches =
+            self.outbox.list_matches(record.submission.document.get_kind(), &record.submission.document.number);
+        let copies = matches
+            .filter(|(other, pending)| *other == position || record.submission.is_repeat_of(pending.get_document()));
+        for other in Vec::from_iter(copies.map(|(other, _)| other)) {
+            self.outbox.remove(other);
+            effects.delete_queued_document(self.connection.link, other);
         }
-        self.outbox.remove(position);
+        // Another run has used the position for another document.
+        let position = (position..).find(|&next| self.outbox.get(next).is_none()).unwrap_or(position);
         record.is_outdated |= self.has_caught_up;
         effects.write_queued_document(self.connection.link, position, record.clone());
         self.outbox.insert(record, Some(position));
+        self.outbox.add_unconfirmed(position);
     }
 
-    /// Repeats an earlier run's withdrawal, or its refusal for `rejection`, at outbox `position`. No later document gets
-    /// that position, even if the clock is behind it.
-    pub fn end_document(
-        &mut self,
-        position: u64,
-        is_withdrawn: bool,
-        rejection: Option<(Rejection, crate::Time)>,
-        effects: &mut dyn Effects,
-    ) {
-        self.outbox.advance_position(crate::Time(position as i64).shift(1));
-        if !is_withdrawn {
-            self.update_record(position, effects, |record| record.is_outdated = true);
-            if let Some(pending) = self.outbox.get_mut(position) {
-                pending.earlier_rejection = rejection.map(Box::new);
-            }
-        } else if !self.can_import() && (self.is_synced() || !self.outbox.is_unsent(position)) {
+    /// Returns the document at outbox `position` if no submission of this run has renewed it.
+    pub fn find_earlier_document(&self, position: u64) -> Option<&Document> {
+        self.outbox.get(position).filter(|pending| !pending.is_submitted).map(PendingDocument::get_document)
+    }
+
+    /// Returns whether the document at outbox `position` was submitted in this run, and is not refused.
+    pub fn is_submitted(&self, position: u64) -> bool {
+        self.outbox.find_rejection(position).is_none()
+            && self.outbox.get(position).is_some_and(|pending| pending.is_submitted)
+    }
+
+    /// Gives no later document outbox `position`, even if the clock is behind it.
+    pub fn skip_position(&mut self, position: u64) {
+        self.outbox.advance_position(Time(position as i64).shift(1));
+    }
+
+    /// Makes the document at outbox `position` end as refused unless the log has it, with the `rejection` of an earlier run
+    /// if that is known.
+    pub fn outdate_document(&mut self, position: u64, rejection: Option<(Rejection, Time)>, effects: &mut dyn Effects) {
+        self.update_record(position, effects, |record| record.is_outdated = true);
+        if let Some((pending, rejection)) = self.outbox.get_mut(position).zip(rejection) {
+            pending.earlier_rejection = Some(rejection.into());
+        }
+    }
+
+    /// Deletes the document at outbox `position`, whose end the owner has seen in an earlier run, unless it is on its way.
+    pub fn delete_ended_document(&mut self, position: u64, effects: &mut dyn Effects) {
+        if !self.can_import() && (self.is_synced() || !self.outbox.is_unsent(position)) {
             let _already_sent = self.withdraw_document(position, true, effects);
-        } else if self.outbox.get(position).is_some_and(|pending| pending.requests.is_empty()) {
-            self.outbox.remove(position);
+        } else if self.outbox.remove(position).is_some() {
             effects.delete_queued_document(self.connection.link, position);
         }
     }

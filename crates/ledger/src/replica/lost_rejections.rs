@@ -11,12 +11,12 @@ use crate::{DocumentKind, Effects, Entry, History, Operation, Origin, Rejection,
 pub(super) struct LostRejections {
     /// The outbox position that follows the last proposal among those entries.
     next_position: u64,
-    /// The states before the sequencer's entries since that proposal. It has answered the next documents in one of
-    /// them, or in the current state.
-    earlier_states: Vec<TrustlineState>,
+    /// Of the states before the sequencer's entries since that proposal, the one with the least room for an invoice. It has
+    /// answered the next documents in one of them, or in the current state.
+    tightest_state: Option<TrustlineState>,
     /// By outbox position, the causes that the state just before a proposal gives.
     current: Vec<(u64, Rejection)>,
-    /// The causes that only one of `earlier_states` gives.
+    /// The causes that only `tightest_state` gives.
     earlier: Vec<(u64, Rejection)>,
 }
 
@@ -28,9 +28,16 @@ impl LostRejections {
             return;
         }
         let (Origin::Follower { .. }, Operation::Document(document)) = (entry.origin, &entry.operation) else {
-            return self.earlier_states.push(state.clone());
+            let get_room = |state: &TrustlineState| {
+                let debtor = replica.side.get_opposite();
+                state.get_limit(debtor) - state.get_debt(debtor) + state.sum_reservations(replica.side).locked
+            };
+            if self.tightest_state.as_ref().is_none_or(|tightest| get_room(state) < get_room(tightest)) {
+                self.tightest_state = Some(state.clone());
+            }
+            return;
         };
-        let earlier_states = std::mem::take(&mut self.earlier_states);
+        let tightest_state = self.tightest_state.take();
         // Another document may only repeat an entry of long ago.
         let proposed = (outbox.list_matches(document.get_kind(), &document.number))
             .find(|(position, pending)| *position >= self.next_position && pending.record.precedes_missing_entries);
@@ -45,10 +52,10 @@ impl LostRejections {
                 self.current.push((position, rejection));
             } else if document.get_kind() == DocumentKind::Invoice && !pending.was_blocked {
                 // An invoice names no document, so the later ones in `history` do not change its result.
-                let mut rejections =
-                    earlier_states.iter().filter_map(|state| replica.try_document(state, document, history).err());
-                let is_over_limit = |rejection: &Rejection| matches!(rejection, Rejection::OverLimit { .. });
-                self.earlier.extend(rejections.find(is_over_limit).map(|rejection| (position, rejection)));
+                let rejection =
+                    tightest_state.as_ref().and_then(|state| replica.try_document(state, document, history).err());
+                let over_limit = rejection.filter(|rejection| matches!(rejection, Rejection::OverLimit { .. }));
+                self.earlier.extend(over_limit.map(|rejection| (position, rejection)));
             }
         }
     }

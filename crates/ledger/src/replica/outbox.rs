@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::restriction::Restriction;
-use crate::{Document, DocumentKind, OutboxRecord, Rejection, RequestId, Time};
+use crate::{Document, DocumentKind, OutboxRecord, Rejection, RequestId, Time, encoding};
 
 #[derive(Debug)]
 pub(super) struct PendingDocument {
@@ -20,6 +20,12 @@ pub(super) struct PendingDocument {
     pub was_blocked: bool,
     /// It comes from a backup, and is not sent until the owner confirms the restore.
     pub is_paused: bool,
+    /// It was submitted in this run, so no ending of another run applies to it.
+    pub is_submitted: bool,
+    /// It comes from the disk, which does not say whether it was blocked.
+    pub is_loaded: bool,
+    /// What it has added to [`Outbox::count_bytes`].
+    byte_count: u32,
     /// Why and when an earlier run has refused it.
     pub earlier_rejection: Option<Box<(Rejection, Time)>>,
     /// [`Outbox::unblock_count`] when it was last proposed.
@@ -35,13 +41,19 @@ impl PendingDocument {
 /// About a second of positions. It is prime, so that runs which start whole seconds apart differ.
 const MAX_SKIPPED_POSITIONS: u64 = 999_983;
 
+/// The memory of a pending document is at most this, plus that multiple of its encoded size.
+const DOCUMENT_BYTES: usize = 256;
+const MEMORY_FACTOR: usize = 6;
+
 /// Pending documents by position. Each is unsent, blocked, or on its way into the log.
 ///
 /// A position is the time of the submission in microseconds, raised as far as needed to keep the order. Documents with
 /// one identity and different content wait for each other, because a refusal frees their number.
 #[derive(Debug, Default)]
 pub(super) struct Outbox {
-    documents: BTreeMap<u64, PendingDocument>,
+    /// Ascending insertions leave half of the map's slots empty, so the values are boxed.
+    documents: BTreeMap<u64, Box<PendingDocument>>,
+    byte_count: usize,
     /// The kind, the result of [`DocumentKind::get_identity`] and the position of each document.
     identities: BTreeSet<(DocumentKind, String, u64)>,
     /// The position of each document under each [`Restriction`] that applies to it.
@@ -51,6 +63,8 @@ pub(super) struct Outbox {
     skipped: BTreeSet<u64>,
     /// The documents from the disk that are not sent until the holders show that no lost run has withdrawn or refused them.
     unconfirmed: BTreeSet<u64>,
+    /// The sum of the invoices among them, in cents.
+    unconfirmed_amount: i128,
     blocked: Vec<u64>,
     /// The refused documents whose refusal is not listed yet. They are never sent again, and restrict nothing.
     refused: BTreeMap<u64, (Rejection, Time)>,
@@ -68,7 +82,12 @@ fn build_identity(document: &Document, position: u64) -> (DocumentKind, String, 
 
 impl Outbox {
     pub fn get_documents(&self) -> impl ExactSizeIterator<Item = &Document> {
-        self.documents.values().map(PendingDocument::get_document)
+        self.documents.values().map(|pending| pending.get_document())
+    }
+
+    /// Returns an estimate of the memory of the documents.
+    pub fn count_bytes(&self) -> usize {
+        self.byte_count
     }
 
     /// Returns the documents from position `start` on to which `restriction` applies, with their positions, in order.
@@ -78,7 +97,7 @@ impl Outbox {
         start: u64,
     ) -> impl Iterator<Item = (u64, &PendingDocument)> {
         let keys = self.restrictions.range((restriction, start)..=(restriction, u64::MAX));
-        keys.map(|&(_, position)| (position, &self.documents[&position]))
+        keys.map(|&(_, position)| (position, &*self.documents[&position]))
     }
 
     /// Returns whether the document at `position` waits for its turn to be sent.
@@ -87,11 +106,11 @@ impl Outbox {
     }
 
     pub fn get(&self, position: u64) -> Option<&PendingDocument> {
-        self.documents.get(&position)
+        self.documents.get(&position).map(Box::as_ref)
     }
 
     pub fn get_mut(&mut self, position: u64) -> Option<&mut PendingDocument> {
-        self.documents.get_mut(&position)
+        self.documents.get_mut(&position).map(Box::as_mut)
     }
 
     /// Returns the pending documents with the identity of `kind` and `number`, and their positions, in order.
@@ -102,7 +121,7 @@ impl Outbox {
     ) -> impl Iterator<Item = (u64, &PendingDocument)> + use<'_> {
         let identity = if self.identities.is_empty() { String::new() } else { kind.get_identity(number) };
         let identities = self.identities.range((kind, identity.clone(), 0)..=(kind, identity, u64::MAX));
-        identities.map(|&(.., position)| (position, &self.documents[&position]))
+        identities.map(|&(.., position)| (position, &*self.documents[&position]))
     }
 
     /// Returns the position of a document that equals `document`, except that its number has the suffix for a year.
@@ -122,7 +141,7 @@ impl Outbox {
 
     /// Returns the documents at `positions`, with their positions.
     pub fn list_range(&self, positions: std::ops::Range<u64>) -> impl Iterator<Item = (u64, &PendingDocument)> {
-        self.documents.range(positions).map(|(&position, pending)| (position, pending))
+        self.documents.range(positions).map(|(&position, pending)| (position, &**pending))
     }
 
     pub fn get_positions(&self) -> impl Iterator<Item = u64> {
@@ -168,9 +187,11 @@ impl Outbox {
         if is_stored {
             self.restored_end = self.next_position;
         }
+        let byte_count = DOCUMENT_BYTES + MEMORY_FACTOR * encoding::encode(&record).len();
+        self.byte_count += byte_count;
         self.documents.insert(
             position,
-            PendingDocument {
+            Box::new(PendingDocument {
                 record,
                 requests: Vec::new(),
                 is_stored,
@@ -178,9 +199,12 @@ impl Outbox {
                 is_blocked: false,
                 was_blocked: false,
                 is_paused: false,
+                is_submitted: false,
+                is_loaded: is_stored,
+                byte_count: byte_count as u32,
                 earlier_rejection: None,
                 unblock_count: 0,
-            },
+            }),
         );
         self.unsent.insert(position);
         self.index_restrictions(position);
@@ -199,7 +223,7 @@ impl Outbox {
         let Some(pending) = self.documents.get_mut(&position) else { return };
         pending.requests.push(request);
         pending.may_be_logged |= may_be_logged;
-        pending.is_paused = false;
+        (pending.is_paused, pending.is_submitted) = (false, true);
         if self.skipped.remove(&position) {
             self.unsent.insert(position);
         }
@@ -209,6 +233,7 @@ impl Outbox {
     /// Resumes the deferred documents that only the unconfirmed one at `position` precedes.
     fn confirm_document(&mut self, position: u64) {
         if self.unconfirmed.remove(&position) {
+            self.unconfirmed_amount -= self.get_invoice_cents(position);
             let end = self.unconfirmed.first().copied().unwrap_or(u64::MAX);
             self.unsent.extend(self.skipped.extract_if(..end, |_| true));
         }
@@ -242,11 +267,12 @@ impl Outbox {
     }
 
     pub fn remove(&mut self, position: u64) -> Option<PendingDocument> {
-        let pending = self.documents.remove(&position)?;
-        self.identities.remove(&build_identity(pending.get_document(), position));
         self.remove_from_queues(position);
+        let pending = *self.documents.remove(&position)?;
+        self.byte_count -= pending.byte_count as usize;
+        self.identities.remove(&build_identity(pending.get_document(), position));
         self.refused.remove(&position);
-        if pending.was_blocked {
+        if pending.was_blocked || (pending.is_loaded && !self.blocked.is_empty()) {
             // The documents that name it have waited for it.
             self.unblock_documents();
         }
@@ -270,8 +296,27 @@ impl Outbox {
     /// Makes the documents from the disk unconfirmed, or confirms all.
     pub fn set_unconfirmed(&mut self, is_unconfirmed: bool) {
         let positions = if is_unconfirmed { self.list_restored_positions() } else { Vec::new() };
-        self.unconfirmed = positions.into_iter().filter(|position| !self.refused.contains_key(position)).collect();
+        (self.unconfirmed, self.unconfirmed_amount) = Default::default();
+        positions.into_iter().for_each(|position| self.add_unconfirmed(position));
         self.unsent.append(&mut self.skipped);
+    }
+
+    /// Makes the document at `position` unconfirmed, unless it is refused or this run has submitted it.
+    pub fn add_unconfirmed(&mut self, position: u64) {
+        let is_decided =
+            self.refused.contains_key(&position) || self.get(position).is_none_or(|pending| pending.is_submitted);
+        if !is_decided && self.unconfirmed.insert(position) {
+            self.unconfirmed_amount += self.get_invoice_cents(position);
+        }
+    }
+
+    fn get_invoice_cents(&self, position: u64) -> i128 {
+        let invoice = self.get(position).and_then(|pending| pending.get_document().get_invoice());
+        invoice.map_or(0, |invoice| invoice.amount.0.into())
+    }
+
+    pub fn get_unconfirmed_amount(&self) -> i128 {
+        self.unconfirmed_amount
     }
 
     pub fn get_unconfirmed(&self) -> &BTreeSet<u64> {

@@ -7,15 +7,25 @@
 //!
 //! Such a document is marked in the transaction that writes the first lost entry, so no reset or crash loses the mark.
 
+use super::outbox::PendingDocument;
 use super::signed_log::SignedLog;
 use super::{Clocks, Replica};
 use crate::{
-    Document, DocumentBody, DocumentKind, Effects, Entry, LedgerEffect, LedgerMessage, Operation, OutboxRecord,
-    Rejection, Setting, SignedHead, Time,
+    Amount, Document, DocumentBody, DocumentKind, DocumentState, Effects, Entry, LedgerEffect, LedgerMessage,
+    Operation, OutboxRecord, Rejection, Setting, SignedHead, Time,
 };
 
 const CAUSE: &str =
     "it was queued in a restored ledger and may have been refused since; issue it again if it still applies";
+
+impl PendingDocument {
+    /// Returns the refusal of a document that a lost run may have ended.
+    pub fn find_outdated_result(&self) -> Option<Result<DocumentState, Rejection>> {
+        let get_cause =
+            || self.earlier_rejection.as_ref().map_or(Rejection::Invalid(CAUSE.into()), |earlier| earlier.0.clone());
+        self.record.is_outdated.then(|| Err(get_cause()))
+    }
+}
 
 impl Replica {
     /// As the sequencer, tells a follower that has lost entries, and returns its signature of them.
@@ -80,7 +90,18 @@ impl Replica {
         self.outbox.follows_unconfirmed(position)
             && (document.get_kind() != DocumentKind::Invoice
                 || self.outbox.get_unconfirmed().contains(&position)
-                || self.follows_blocked_document(position, document))
+                || self.follows_blocked_document(position, document)
+                || self.needs_reserved_limit(document))
+    }
+
+    /// Returns whether the invoice `document` would take a part of the limit that the waiting invoices need.
+    fn needs_reserved_limit(&self, document: &Document) -> bool {
+        let (state, debtor) = (self.get_latest_state(), self.side.get_opposite());
+        let proposed = self.list_proposed_submissions().map(|submission| &submission.document);
+        let amounts = proposed.chain([document]).filter_map(|document| Some(document.get_invoice()?.amount));
+        let waiting_amount = self.outbox.get_unconfirmed_amount();
+        let debt = i128::from((state.get_debt(debtor) + Amount::sum_capped(amounts)).0) + waiting_amount;
+        waiting_amount > 0 && debt > state.get_limit(debtor).0.into()
     }
 
     /// Returns whether `document` changes terms that may forbid later documents of either end, so that none may pass it.
@@ -147,11 +168,7 @@ impl Replica {
                 continue;
             };
             pending.may_be_logged = false;
-            let cause = pending
-                .earlier_rejection
-                .as_ref()
-                .map_or(Rejection::Invalid(CAUSE.into()), |earlier| earlier.0.clone());
-            let refusal = pending.record.is_outdated.then_some(Err(cause));
+            let refusal = pending.find_outdated_result();
             if let Some(result) = self.find_pending_result(position, effects).or(refusal) {
                 self.resolve_document(position, result, clocks, effects);
             }

@@ -67,7 +67,9 @@ impl Replica {
             };
             let (document, predecessor) = (&submission.document, self.outbox.find_predecessor(position));
             let is_taken = predecessor.map(|earlier| earlier.is_blocked || earlier.is_paused);
-            if let Some(result) = self.find_pending_result(position, effects) {
+            // A late holder can end a document after the logs were compared.
+            let outdated_result = self.outbox.get(position).and_then(|pending| pending.find_outdated_result());
+            if let Some(result) = self.find_pending_result(position, effects).or(outdated_result) {
                 self.resolve_document(position, result, clocks, effects);
             } else if self.must_await_holders(position, document) {
                 if self.tightens_terms(document) {

@@ -61,7 +61,7 @@ pub struct LiftCapacity {
 
 /// The sums of one upstream end's open reservations.
 #[derive(Clone, Copy, Default)]
-pub(super) struct ReservedSums {
+pub(crate) struct ReservedSums {
     /// By how much the locked ones raise its debt.
     pub locked: Amount,
     /// The part of `locked` that takes back its own provisional amount. The rest needs the other side's invoices.
@@ -120,7 +120,7 @@ impl TrustlineState {
         self.reservations.iter().find(|reservation| reservation.reserve.lift_id == lift_id)
     }
 
-    pub(super) fn sum_reservations(&self, upstream: Side) -> ReservedSums {
+    pub(crate) fn sum_reservations(&self, upstream: Side) -> ReservedSums {
         let mut sums = ReservedSums::default();
         for reservation in self.reservations.iter().filter(|reservation| reservation.get_upstream() == upstream) {
             *(if reservation.is_unlocked { &mut sums.unlocked } else { &mut sums.locked }) +=

@@ -5,9 +5,24 @@ use sinbrook_ledger::{
 };
 
 use super::Node;
-use crate::storage::Write;
+use crate::storage::{Refusal, Write};
+
+/// The memory of all outboxes: about 950,000 invoices. Two snapshots of them fit a holder's quota.
+pub(super) const MAX_OUTBOX_BYTES: usize = 384 << 20;
 
 impl Node {
+    /// Keeps the outboxes small enough for a start of a process that may allocate `memory_bytes`.
+    pub fn set_memory_limit(&mut self, memory_bytes: usize) {
+        self.effects.max_outbox_bytes = MAX_OUTBOX_BYTES.min(memory_bytes / 8 * 3);
+    }
+
+    /// Counts the memory of the outboxes again if its upper bound has reached the limit.
+    pub(super) fn update_outbox_bytes(&mut self) {
+        if self.effects.are_outboxes_full() {
+            self.effects.outbox_bytes = self.links.iter().map(|link| link.replica.count_outbox_bytes()).sum();
+        }
+    }
+
     /// Returns a document of the log of `link`, which the peer may not have confirmed yet.
     pub fn find_document(&self, link: LinkId, key: &DocumentKey) -> Option<DocumentRecord> {
         self.effects.find_document(link, key)
@@ -53,8 +68,9 @@ impl Node {
         self.links[link.get_index()].replica.get_hold_amount(number, &self.effects)
     }
 
-    /// Deletes the refusal to which the store gave `id`.
-    pub fn dismiss_refusal(&mut self, id: i64) {
+    /// Deletes `refusal`, to which the store gave `id`.
+    pub fn dismiss_refusal(&mut self, id: i64, refusal: &Refusal) {
         self.effects.write(Write::DismissRefusal(id));
+        self.record_dismissal(refusal);
     }
 }

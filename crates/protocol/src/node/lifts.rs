@@ -7,7 +7,6 @@ use super::{Node, RequestId};
 use crate::identity::LiftId;
 use crate::ledger::{Direction, Operation, Outcome, Reservation, Reserve, Settle, Side};
 use crate::lift::{LiftOutput, LiftRequest, NextHop, ReservationStatus, Signal};
-use crate::storage::Write;
 use crate::wire::Message;
 use crate::{Amount, LinkId, Time};
 
@@ -146,7 +145,7 @@ impl Node {
                 LiftOutput::Decided(Outcome::Aborted) => self.statistics.aborted_lift_count += 1,
                 LiftOutput::Split(split) => {
                     self.statistics.split_lift_count += 1;
-                    self.effects.write(Write::Split(split));
+                    self.record_split(*split);
                 }
                 LiftOutput::Drained => {
                     self.shutdown_request.take().into_iter().for_each(|request| self.submit_barrier(request, true));

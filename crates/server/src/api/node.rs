@@ -112,7 +112,7 @@ async fn get_recovery(State(service): ServiceState) -> Json<Recovery> {
 
 /// Store the recovery record now
 ///
-/// The node does so by itself: settings and queued documents within a second, and entries within five minutes. The
+/// The node does so by itself: settings and queued documents within a second, and entries within three seconds. The
 /// response follows once the connected holders have everything, or after a minute.
 #[utoipa::path(post, path = "/v1/recovery/store", tag = "node", responses((status = 200, body = Recovery)))]
 async fn store_record(State(service): ServiceState) -> Json<Recovery> {

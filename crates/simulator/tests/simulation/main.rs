@@ -32,6 +32,7 @@ mod outages;
 mod planning;
 mod precedence;
 mod protocol_limits;
+mod record_merges;
 mod record_uploads;
 mod recovery;
 mod restored_mode;

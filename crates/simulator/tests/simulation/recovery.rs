@@ -65,7 +65,7 @@ pub fn list_invoices(simulation: &Simulation, firm: u32, peer: u32) -> Vec<Strin
     entries.filter_map(|stored| find_number(stored.entry.operation)).collect()
 }
 
-fn block_key(simulation: &mut Simulation, firm: u32) {
+pub fn block_key(simulation: &mut Simulation, firm: u32) {
     let policy = KeyPolicy { approved_key: None, blocked_key: Some(simulation.get_signer(firm).0) };
     simulation.set_key_policy(OWNER, simulation.get_view(OWNER, firm).id, policy);
 }
@@ -225,7 +225,7 @@ fn rollback_does_not_undo_a_withdrawal_that_replaced_holders_have() {
 }
 
 /// Restarts the owner of a queued invoice and of `documents`, while two holders are off for two weeks.
-fn restart_without_two_holders(documents: &[Document]) -> Simulation {
+pub fn restart_without_two_holders(documents: &[Document]) -> Simulation {
     let mut simulation = queue_invoice_to_absent_customer();
     for document in documents {
         assert_eq!(simulation.post_document(OWNER, CUSTOMER, document.clone()), QUEUED);
@@ -302,7 +302,6 @@ fn waiting_terms_and_statements_stop_no_invoice_for_days() {
 }
 
 #[test]
-#[should_panic(expected = "bug 9502: [\"new\"] are saved")]
 fn new_invoice_leaves_the_limit_to_a_waiting_one() {
     let mut simulation = restart_without_two_holders(&[]);
     simulation.post_document(OWNER, CUSTOMER, build_invoice("new", Amount::MAX));

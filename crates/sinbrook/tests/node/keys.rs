@@ -270,3 +270,27 @@ fn backup_from_before_a_replacement_continues_a_log_that_was_fetched_again() {
     restored.start();
     assert!(wait_for_agreement(&restored, &follower, trustline).starts_with(&entries));
 }
+
+#[test]
+fn record_outlasts_a_key_replacement_before_the_first_run() {
+    run_on_both_sides(|mut node, mut peer, trustline| {
+        exchange_invoices([&node, &peer], trustline, "saved");
+        let path = format!("/v1/trustlines/{trustline}/account-code");
+        node.client.put::<Value>(&path, &json!({"account_code": "C-4"})).unwrap();
+        crate::recovery::store_record(&node);
+        node.stop(Signal::KILL);
+        crate::recovery::take_ledger(&node);
+        let new_key = replace_key(&mut node, &[]);
+        node.start();
+        peer.run_json(&["approve-key", &trustline.to_string(), &new_key]);
+        wait_for_agreement(&node, &peer, trustline);
+        assert_eq!(node.run_json(&["trustlines"])["items"][0]["account_code"], "C-4");
+        // A thief may have written that record.
+        for _ in 0..2 {
+            assert_eq!(node.run_json(&["recovery"])["state"], "waiting_for_owner");
+            peer.stop(Signal::TERM);
+            peer.start();
+            wait_for_agreement(&node, &peer, trustline);
+        }
+    });
+}

@@ -55,12 +55,16 @@ fn get_view(node: &TestNode, trustline: TrustlineId) -> Value {
 }
 
 /// Runs `sinbrook recover` in the emptied directory of the stopped `node`, and starts it.
-fn recover_from_phrase(node: &mut TestNode, address: &str, options: &[&str]) {
+fn restore_from_phrase(node: &mut TestNode, address: &str, options: &[&str]) {
     fs::remove_dir_all(&node.data_directory).unwrap();
     let output = node.build_command(&["recover", "--partner", address]).args(options).output().unwrap();
     assert!(output.status.success(), "{output:?}");
     node.reload_files();
     node.start();
+}
+
+fn recover_from_phrase(node: &mut TestNode, address: &str, options: &[&str]) {
+    restore_from_phrase(node, address, options);
     wait_until_recovered(node);
 }
 
@@ -237,23 +241,27 @@ fn phrase_recovers_replaced_keys_through_a_relay() {
     assert!(mill.run_failing(&["recover", "--partner", &address]).contains("has no recovery record for this phrase"));
     mill.phrase = phrase;
     assert!(mill.run_failing(&["recover", "--partner", &address]).contains("has a ledger with trustlines"));
-    recover_from_phrase(&mut mill, &address, &[]);
+    restore_from_phrase(&mut mill, &address, &[]);
+    // Later holders could not dial it, so its only one cannot show that there are none.
+    wait_for_question(&mill);
+    assert!(get_recovery(&mill)["recovered_until"].is_string());
     assert_eq!((wait_for_agreement(&mill, &bakery, trustline), mill.public_key), (entries, first_key));
 }
 
 #[test]
 fn entries_return_up_to_the_last_record_if_both_ends_lose_their_ledgers() {
-    for ([mut node, mut peer, holder], trustline) in launch_both_sides() {
+    for ([mut node, mut peer, mut holder], trustline) in launch_both_sides() {
         open_trustline(&peer, &holder);
         node.post_invoice(trustline, "stored", "1.00").unwrap();
         wait_for_agreement(&node, &peer, trustline);
         [&node, &peer].into_iter().for_each(store_record);
+        holder.stop(Signal::TERM);
         node.post_invoice(trustline, "later", "2.00").unwrap();
         for end in [&mut node, &mut peer] {
             end.stop(Signal::KILL);
             take_ledger(end);
         }
-        [&mut node, &mut peer].into_iter().for_each(TestNode::start);
+        [&mut holder, &mut node, &mut peer].into_iter().for_each(TestNode::start);
         [&node, &peer].into_iter().for_each(wait_until_recovered);
         assert_eq!(list_invoice_numbers(&wait_for_agreement(&node, &peer, trustline)), ["stored"]);
         node.stop(Signal::TERM);

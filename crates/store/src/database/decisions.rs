@@ -34,7 +34,7 @@ const SECTIONS: [&str; 8] = [
 fn is_decision(record: &Record) -> bool {
     let key = record.key.strip_prefix(SETTING_PREFIX).unwrap_or_default();
     SECTIONS.iter().any(|section| key.starts_with(section))
-        && (!key.starts_with(ENDED_SECTION) || record.value.as_deref() == Some(WITHDRAWN))
+        && (!key.starts_with(ENDED_SECTION) || record.value.as_ref().is_some_and(|value| value.starts_with(WITHDRAWN)))
 }
 
 /// Returns the keys of the decisions among `writes`.

@@ -1,25 +1,21 @@
 //! Fetches a record that this disk does not know, and merges it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde_bytes::ByteBuf;
 
+use super::merge::{FetchedRecord, is_report};
 use super::upload::format_log_count_prefix;
-use super::{Gate, RECOVERED_UNTIL_KEY, RESTORE_TIMEOUT, Recovery, format_link_key};
-use crate::ledger::{Head, Violation};
+use super::{CONFIRMATION_KEY, Gate, RESTORE_TIMEOUT, Recovery, format_link_key};
+use crate::ledger::{Head, SignedHead, Violation};
 use crate::node::effects::Effect;
 use crate::node::{DisconnectReason, Node, Output};
-use crate::recovery::{Item, Locator, LogPart, RecoveryMessage, Segment};
-use crate::storage::{OutboxRecord, Write};
-use crate::{Digest, LinkId, PublicKey, Time};
+use crate::recovery::{Item, Locator, LogPart, MOVED_KEY, RecoveryKey, RecoveryMessage, Segment};
+use crate::storage::{Write, format_setting_key};
+use crate::{Digest, LinkId, PublicKey, Time, TrustlineId, wire};
 
-type Outbox = BTreeMap<(LinkId, u64), OutboxRecord>;
-
-/// The outbox of the newest record so far. It joins the node's own once the holders are heard.
-pub(super) struct RecoveredOutbox {
-    pub stamp: Time,
-    documents: Outbox,
-}
+/// The section with an empty setting for each trustline whose logs differ.
+pub(super) const CONFLICT_SECTION: &str = "log_conflicts";
 
 /// The fetch of one partner's segments.
 #[derive(Default)]
@@ -41,11 +37,12 @@ pub(super) struct Download {
     /// The latest head of each link that a new segment has.
     heads: BTreeMap<LinkId, Head>,
     is_importing: bool,
-    /// It has a segment that this node cannot use, so the earlier ones may be of any age.
-    is_damaged: bool,
-    documents: Outbox,
-    /// The outbox of a snapshot that has not ended.
-    snapshot_keys: BTreeSet<(LinkId, u64)>,
+    record: FetchedRecord,
+    snapshot_count: u32,
+    /// It has a segment under a replaced key, which a thief may have written.
+    has_replaced_key: bool,
+    /// The entries of such segments that the peer's signature does not cover yet.
+    unproven_parts: BTreeMap<LinkId, LogPart>,
     /// How many entries of each link the partner has without a gap.
     log_counts: BTreeMap<LinkId, u64>,
     /// It has entries that cannot be decrypted, or that differ from those of this disk.
@@ -120,7 +117,7 @@ impl Node {
         self.recovery.locator = Locator { bootstrap, ..locator };
     }
 
-    fn restore_trustline(&mut self, peer_key: PublicKey, dial_address: Option<String>) -> LinkId {
+    pub(super) fn restore_trustline(&mut self, peer_key: PublicKey, dial_address: Option<String>) -> LinkId {
         match self.find_peer_link(peer_key) {
             Some(link) if dial_address.is_none() || self.get_trustline(link).record.dial_address.is_some() => link,
             _ => self.add_trustline(peer_key, dial_address),
@@ -162,12 +159,11 @@ impl Node {
         }
         let mut segments = segments.into_iter();
         while let Some(bytes) = segments.next() {
-            let segment =
-                self.recovery.key.as_ref().and_then(|key| key.open::<Segment>(&self.get_peer_key(link).0, &bytes));
+            let segment = self.open_segment(link, &mut download, &bytes);
             let is_next = |segment: &Segment| Some((segment.header.is_log, segment.header.stamp)) > download.position;
             let Some(segment) = segment.filter(is_next) else {
                 // They are damaged, forged or under another key. The next upload replaces them.
-                download.is_damaged = true;
+                download.record.is_damaged = true;
                 download.recent_parts.clear();
                 self.finish_download(now, link, Download { has_snapshot: false, has_foreign_logs: true, ..*download });
                 return Ok(());
@@ -176,6 +172,9 @@ impl Node {
                 self.recovery.progress.get(&link).is_none_or(|progress| progress.sent_stamp < segment.header.stamp);
             if is_new {
                 self.handle_newer_record(now, link, segment.header.stamp, !download.is_importing);
+            }
+            if is_new && download.has_replaced_key && !self.recovery.needs_confirmation {
+                self.require_confirmation(now);
             }
             if is_new && segment.header.is_log && !download.is_importing {
                 self.defer_download(link, download, [bytes].into_iter().chain(segments).collect());
@@ -189,6 +188,57 @@ impl Node {
             self.send_recovery_message(link, RecoveryMessage::Fetch);
         }
         Ok(())
+    }
+
+    /// Decrypts a segment of `link`. The owner may have replaced the key before the record was fetched, so a replaced key
+    /// counts after a loss or a move, until this disk has uploaded to that holder.
+    fn open_segment(&self, link: LinkId, download: &mut Download, bytes: &[u8]) -> Option<Segment> {
+        let context = self.get_peer_key(link).0;
+        self.recovery.key.as_ref()?.open(&context, bytes).or_else(|| {
+            let progress = self.recovery.progress.get(&link);
+            let signing_key = self.effects.signer.get_signing_key();
+            let is_moved = self.find_record(MOVED_KEY).and_then(|record| record.value) == Some(signing_key.0.into());
+            let is_after_loss = is_moved || self.get_restored_at() > progress.map(|progress| progress.sent_stamp);
+            let has_uploaded = progress.is_some_and(|progress| progress.signing_key == Some(signing_key));
+            let is_unread = self.is_restored() || (self.is_holder(link) && is_after_loss && !has_uploaded);
+            let keys = self.effects.signer.get_replaced_keys().iter().rev().filter(|_| is_unread);
+            let segment = { keys }.find_map(|identity| RecoveryKey::new(identity).open(&context, bytes))?;
+            (download.has_replaced_key, download.has_foreign_logs) = (true, true);
+            Some(segment)
+        })
+    }
+
+    /// Keeps the node in restored mode until its owner confirms, because it takes settings that a thief may have written.
+    fn require_confirmation(&mut self, now: Time) {
+        if !self.is_restored() {
+            self.start_restored_mode(now);
+            self.await_holders(now);
+        }
+        self.recovery.needs_confirmation = true;
+        self.write_value(CONFIRMATION_KEY.into(), &());
+    }
+
+    /// Returns the entries of `link` up to the end of `part` that are not imported yet, once the peer's signature covers them.
+    fn prove_entries(&self, download: &mut Download, link: LinkId, mut part: LogPart) -> Option<LogPart> {
+        let head = part.get_end();
+        let signatures =
+            [part.entries.last().and_then(|(_, signature)| *signature), part.peer_head.map(|signed| signed.signature)];
+        let replica = &self.links[link.get_index()].replica;
+        let is_signed =
+            |signature: &_| replica.is_signed_by_peer(&SignedHead { head, signature: *signature }, &self.effects);
+        let signature = signatures.into_iter().flatten().find(is_signed);
+        if let Some(mut earlier) = download.unproven_parts.remove(&link)
+            && earlier.start.entry_count + earlier.entries.len() as u64 == part.start.entry_count
+        {
+            earlier.entries.append(&mut part.entries);
+            part = earlier;
+        }
+        part.peer_head = signature.map(|signature| SignedHead { head, signature });
+        if signature.is_some() && part.get_end() == head {
+            return Some(part);
+        }
+        download.unproven_parts.insert(link, part);
+        None
     }
 
     fn defer_download(&mut self, link: LinkId, mut download: Box<Download>, segments: Vec<ByteBuf>) {
@@ -208,8 +258,9 @@ impl Node {
                     || self.recovery.answers.contains_key(link)
             })
             .count();
-        let has_timed_out = *gate == Gate::Overdue && (2 * heard_count >= holders.len() || !self.is_restored());
-        if !(heard_count == holders.len() || has_timed_out || *gate == Gate::Open) {
+        let has_timed_out = *gate == Gate::Overdue && (2 * heard_count > holders.len() || !self.is_restored());
+        let awaits_peers = self.recovery.ignores_logs && !self.iter_links().all(|link| self.ignores_log(link));
+        if !((heard_count == holders.len() && !awaits_peers) || has_timed_out || *gate == Gate::Open) {
             return;
         }
         let downloads = sessions.iter().filter_map(|(link, session)| Some((*link, session.download.as_ref()?)));
@@ -235,11 +286,15 @@ impl Node {
         if is_new {
             download.new_stamp = download.new_stamp.max(Some(header.stamp));
         }
-        if header.starts_snapshot {
-            download.snapshot_keys.clear();
-        }
+        download.snapshot_count += u32::from(header.starts_snapshot);
         for item in items {
+            if let Item::Setting(record) = &item
+                && let Some(id) = record.key.strip_prefix(&format_setting_key(CONFLICT_SECTION, ""))
+            {
+                self.recovery.log_conflicts.extend(id.parse::<TrustlineId>().ok().filter(|_| record.value.is_some()));
+            }
             match item {
+                Item::Setting(record) if is_new && is_report(&record) => download.record.reports.push(record),
                 Item::Setting(record) if is_new => self.effects.write(Write::MergeRecord(Box::new(record))),
                 Item::Trustline(peer_key, dial_address, peer_head) if is_new => {
                     let link = self.restore_trustline(peer_key, dial_address);
@@ -251,31 +306,45 @@ impl Node {
                 Item::Setting(_) | Item::Trustline(..) => {}
                 Item::Outbox(peer_key, position, record) => {
                     let key = (self.restore_trustline(peer_key, None), position);
-                    download.snapshot_keys.insert(key);
-                    download.documents.remove(&key);
-                    download.documents.extend(record.map(|record| (key, record)));
+                    let value = record.map(|record| (download.snapshot_count, wire::encode(&record).as_slice().into()));
+                    download.record.documents.remove(&key);
+                    download.record.documents.extend(value.map(|value| (key, value)));
                 }
                 Item::Entries(peer_key, part) => {
                     let link = self.restore_trustline(peer_key, None);
-                    if is_new && !self.recovery.ignores_logs {
+                    if self.ignores_log(link) {
+                        download.has_foreign_logs = true;
+                        continue;
+                    }
+                    let part =
+                        if download.has_replaced_key { self.prove_entries(download, link, part) } else { Some(part) };
+                    let Some(part) = part else { continue };
+                    if is_new {
                         download.add_head(link, part.get_end());
                     }
                     if !header.is_log {
-                        download.recent_parts.extend((is_new && !self.recovery.ignores_logs).then_some((link, part)));
+                        download.recent_parts.extend(is_new.then_some((link, part)));
                         continue;
                     }
                     let count = download.log_counts.entry(link).or_default();
                     if part.start.entry_count <= *count {
                         *count = (part.start.entry_count + part.entries.len() as u64).max(*count);
                     }
-                    download.has_foreign_logs |= self.recovery.ignores_logs || !self.import_entries(now, link, part);
+                    download.has_foreign_logs |= !self.import_entries(now, link, part);
                 }
             }
         }
         if header.ends_snapshot {
             download.has_snapshot = true;
-            download.documents.retain(|key, _| download.snapshot_keys.contains(key));
+            download.record.documents.retain(|_, (snapshot_count, _)| *snapshot_count == download.snapshot_count);
         }
+    }
+
+    /// Returns whether `link` takes its log only from the other end. An absent peer without a conflict may be gone for good.
+    fn ignores_log(&self, link: LinkId) -> bool {
+        let Recovery { ignores_logs, log_conflicts, sessions, .. } = &*self.recovery;
+        *ignores_logs
+            && (sessions.contains_key(&link) || log_conflicts.contains(&self.links[link.get_index()].replica.id))
     }
 
     /// Appends those entries of `part` that continue the log of `link`, which the peer may have lost too. Returns false
@@ -313,8 +382,7 @@ impl Node {
             max_stamp,
             new_stamp,
             has_snapshot,
-            is_damaged,
-            mut documents,
+            record,
             log_counts,
             has_foreign_logs,
             recent_parts,
@@ -326,7 +394,6 @@ impl Node {
             let _is_same_log = self.import_entries(now, link, part);
         }
         heads.into_iter().for_each(|(link, head)| self.check_returned_head(now, link, head));
-        documents.values_mut().for_each(|record| record.precedes_missing_entries = is_damaged);
         let log_counts = (!has_foreign_logs).then_some(log_counts);
         let prefix = format_log_count_prefix(link);
         if self.recovery.progress.contains_key(&link) {
@@ -338,10 +405,7 @@ impl Node {
             .for_each(|(&other, count)| self.write_value(format_link_key(&prefix, other), count));
         self.recovery.changes.set_holder_state(link, max_stamp, log_counts);
         if let Some(stamp) = new_stamp {
-            let newest_stamp = self.recovery.recovered_outbox.as_ref().map(|outbox| outbox.stamp);
-            if Some(stamp) > newest_stamp.max(self.recovery.recovered_until) {
-                self.recovery.recovered_outbox = Some(RecoveredOutbox { stamp, documents });
-            }
+            self.recovery.fetched_records.push(FetchedRecord { stamp, ..record });
             self.announce_recovered_settings();
         }
         // A holder that lacks only segments which it has never confirmed has lost nothing.
@@ -369,21 +433,5 @@ impl Node {
         }
         let sessions = self.list_holders().into_iter().filter_map(|link| self.recovery.sessions.get(&link));
         sessions.filter_map(|session| session.download.as_ref()?.deadline).min()
-    }
-
-    /// Adds the documents of the newest record to the outbox.
-    pub(super) fn restore_outbox(&mut self, now: Time) {
-        let Some(RecoveredOutbox { stamp, documents }) = self.recovery.recovered_outbox.take() else { return };
-        for ((link, position), record) in documents {
-            // Only the comparison of the logs tells whether the document was saved or refused since.
-            if !self.links[link.get_index()].replica.can_import() {
-                self.disconnect_link(now, link, DisconnectReason::RecoveredEntries);
-            }
-            self.links[link.get_index()].replica.import_document(position, record, &mut self.effects);
-            self.activate_link(link);
-        }
-        self.recovery.recovered_until = Some(stamp);
-        self.write_value(RECOVERED_UNTIL_KEY.into(), &stamp);
-        self.effects.require_sync();
     }
 }

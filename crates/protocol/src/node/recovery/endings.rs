@@ -1,52 +1,152 @@
-//! Keeps a lost or old disk from sending a queued document that was withdrawn or refused.
+//! Keeps a lost or old disk from sending a queued document that was withdrawn or refused, and from forgetting a refusal.
 //!
-//! Each such ending is a setting of the recovery record. A refusal is listed once a majority of the holders has it, and
-//! the documents of earlier runs are sent once half of the holders have answered. The two sets always share a holder.
-//! So a list of holders that is replaced meanwhile is stored, and half of it must still answer.
+//! Each such ending is a setting under the document's outbox position. A saved document needs none, because the log has it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::Recovery;
-use crate::ledger::{Rejection, WithdrawError};
+use crate::ledger::{Document, Rejection, Submission, WithdrawError};
 use crate::node::Node;
-use crate::recovery::{ENDED_SECTION, REFUSED, WITHDRAWN};
-use crate::storage::{Record, format_setting_key};
-use crate::{LinkId, PublicKey, Time, TrustlineId, wire};
+use crate::recovery::{ENDED_SECTION, WITHDRAWN};
+use crate::storage::{Record, Refusal, Write, format_setting_key, get_prefix_end};
+use crate::{Digest, LinkId, Time, TrustlineId, wire};
 
-/// The section and the key of the setting with the replaced lists of holders that may know of an ending.
-const FORMER_HOLDERS: (&str, &str) = ("former_holders", "awaited");
+const REFUSED: &[u8] = b"refused";
+const DISMISSED: &[u8] = b"dismissed";
+const RESUBMITTED: &[u8] = b"resubmitted";
+/// Stands for the position in the key of a setting whose stamp is a position. The endings below that may be pruned.
+const PRUNED_NAME: &str = "pruned";
+/// The latest endings other than withdrawals are kept up to this size, and pruned whenever they have grown by as much.
+const KEPT_ENDING_BYTES: usize = 4 << 20;
+
+/// A hash of the kind and the number of a document.
+type NumberHash = [u8; 8];
+
+/// The last decision about an outbox position.
+pub(super) enum Ending {
+    /// With a hash, it also concerns each lower position with that number, which another run has queued.
+    Withdrawn(Option<NumberHash>),
+    /// Release 0.5.0 has stored no document, and earlier ones no cause.
+    Refused(Option<(Rejection, Time)>, Option<Document>),
+    /// The owner has dismissed the refusal.
+    Dismissed,
+    /// A client has submitted the document again, which overrides an ending that this disk may not have heard of.
+    Resubmitted,
+}
+
+impl Ending {
+    pub fn decode(value: &[u8]) -> Self {
+        let refusal = value.strip_prefix(REFUSED).unwrap_or_default();
+        match (value, value.strip_prefix(WITHDRAWN), wire::decode(refusal)) {
+            (DISMISSED, ..) => Self::Dismissed,
+            (RESUBMITTED, ..) => Self::Resubmitted,
+            (_, Some(hash), _) => Self::Withdrawn(hash.try_into().ok()),
+            (.., Ok((cause, document))) => Self::Refused(Some(cause), Some(document)),
+            _ => Self::Refused(wire::decode(refusal).ok(), None),
+        }
+    }
+}
+
+/// The endings of one trustline.
+#[derive(Default)]
+pub(super) struct Endings {
+    pub by_position: BTreeMap<u64, Ending>,
+    /// The highest withdrawn position of each number.
+    withdrawn_numbers: BTreeMap<NumberHash, u64>,
+    /// Below this position, a document may have had an ending that is pruned.
+    pruned_end: u64,
+}
 
 /// A refused document that the owner still sees as queued.
 pub(super) struct UnlistedRefusal {
     link: LinkId,
     position: u64,
+    /// The size of its ending, which can be pruned once it is listed.
+    byte_count: usize,
     /// The holders that have stored the refusal.
     pub holders: BTreeSet<LinkId>,
+}
+
+pub(super) fn hash_number(document: &Document) -> NumberHash {
+    let identity = wire::encode(&(document.get_kind(), document.get_kind().get_identity(&document.number)));
+    let digest = Digest::compute(&[&identity]);
+    std::array::from_fn(|index| digest.0[index])
+}
+
+/// Returns the trustline and the position in the `key` of an ending. The position is `None` for [`PRUNED_NAME`].
+pub(super) fn parse_ending_key(key: &str) -> Option<(TrustlineId, Option<u64>)> {
+    let (id, position) = key.strip_prefix(&format_setting_key(ENDED_SECTION, ""))?.split_once('/')?;
+    Some((id.parse().ok()?, position.parse().ok()))
+}
+
+fn count_bytes(record: &Record) -> usize {
+    record.key.len() + record.value.as_ref().map_or(0, Vec::len)
 }
 
 impl Node {
     /// See [`Replica::withdraw_document`](sinbrook_ledger::Replica::withdraw_document).
     pub fn withdraw_document(&mut self, link: LinkId, position: u64, is_forced: bool) -> Result<(), WithdrawError> {
         self.activate_link(link);
-        self.links[link.get_index()].replica.withdraw_document(position, is_forced, &mut self.effects)?;
-        let key = self.format_ending_key(link, position);
-        self.write_record(Record { key, stamp: Time(position as i64), value: Some(WITHDRAWN.into()) });
+        let replica = &mut self.links[link.get_index()].replica;
+        let document = replica.find_stored_document(position).map(|record| record.submission.document.clone());
+        replica.withdraw_document(position, is_forced, &mut self.effects)?;
+        let is_last =
+            |document: &Document| replica.find_pending_document(document.get_kind(), &document.number).is_none();
+        let hash = document.filter(is_last).as_ref().map(hash_number);
+        // It prevails over each resubmission before this run, which this disk may not have heard of.
+        let stamp = self.recovery.changes.started_at.shift(self.wall_clock_offset).max(Time(position as i64));
+        let value = [WITHDRAWN, hash.as_ref().map_or(&[], |hash| hash)].concat();
+        self.write_record(Record { key: self.format_ending_key(link, position), stamp, value: Some(value) });
         Ok(())
     }
 
     /// Takes a [`LedgerEffect::Refused`](crate::ledger::LedgerEffect::Refused).
-    pub(in crate::node) fn record_refusal(&mut self, link: LinkId, position: u64, rejection: (Rejection, Time)) {
+    pub(in crate::node) fn record_refusal(&mut self, position: u64, refusal: Refusal) {
+        let Refusal { link, document, rejection, refused_at } = refusal;
         if self.recovery.key.is_none() {
             return;
         }
-        let (key, value) = (self.format_ending_key(link, position), [REFUSED, &wire::encode(&rejection)].concat());
-        self.write_record(Record { key: key.clone(), stamp: rejection.1, value: Some(value) });
-        self.recovery.unlisted_refusals.insert(key, UnlistedRefusal { link, position, holders: BTreeSet::new() });
+        let value = [REFUSED, &wire::encode(&((rejection, refused_at), document))].concat();
+        let byte_count = self.write_ending(link, position, refused_at, value);
+        let unlisted = UnlistedRefusal { link, position, byte_count, holders: BTreeSet::new() };
+        self.recovery.unlisted_refusals.insert(self.format_ending_key(link, position), unlisted);
         self.recovery.needs_review = true;
     }
 
-    fn format_ending_key(&self, link: LinkId, position: u64) -> String {
-        format_setting_key(ENDED_SECTION, &format!("{}/{position}", self.links[link.get_index()].replica.id))
+    /// Keeps a recovery from listing `refusal` again.
+    pub(in crate::node) fn record_dismissal(&mut self, refusal: &Refusal) {
+        for record in self.read_endings(&self.format_ending_key(refusal.link, "")) {
+            if let Ending::Refused(Some((_, time)), Some(document)) =
+                Ending::decode(record.value.as_deref().unwrap_or_default())
+                && (time, &document) == (refusal.refused_at, &refusal.document)
+            {
+                self.write_record(Record { value: Some(DISMISSED.into()), ..record });
+            }
+        }
+    }
+
+    /// Must precede the `submission` on `link`. If that resumes a document of an earlier run, a holder that has yet to
+    /// answer may know of an older ending.
+    pub(in crate::node) fn record_resubmission(&mut self, now: Time, link: LinkId, submission: &Submission) {
+        if let Some(position) = self.links[link.get_index()].replica.find_resumed_position(submission)
+            && self.recovery.key.is_some()
+            && (self.is_restored() || self.list_holders().iter().any(|link| !self.recovery.answers.contains_key(link)))
+        {
+            self.recovery.unpruned_bytes +=
+                self.write_ending(link, position, now.shift(self.wall_clock_offset), RESUBMITTED.into());
+        }
+    }
+
+    /// Returns the size of the setting.
+    fn write_ending(&mut self, link: LinkId, position: u64, time: Time, value: Vec<u8>) -> usize {
+        let stamp = time.max(Time(position as i64).shift(1));
+        let record = Record { key: self.format_ending_key(link, position), stamp, value: Some(value) };
+        let byte_count = count_bytes(&record);
+        self.write_record(record);
+        byte_count
+    }
+
+    fn format_ending_key(&self, link: LinkId, name: impl std::fmt::Display) -> String {
+        format_setting_key(ENDED_SECTION, &format!("{}/{name}", self.links[link.get_index()].replica.id))
     }
 
     /// Lists the refusals that enough holders have. A restored node uploads nothing, so it lists all.
@@ -64,108 +164,113 @@ impl Node {
         };
         for (_, refusal) in Vec::from_iter(self.recovery.unlisted_refusals.extract_if(.., is_stored)) {
             self.links[refusal.link.get_index()].replica.list_refusal(refusal.position, &mut self.effects);
+            self.recovery.unpruned_bytes += refusal.byte_count;
             self.activate_link(refusal.link);
         }
     }
 
-    /// Takes the owner's word that the documents of earlier runs still apply, so that they no longer wait for the holders.
-    pub fn confirm_outbox(&mut self, now: Time) {
-        if self.has_former_documents() {
-            self.store_former_holders(now, Vec::new());
-        }
-        self.set_outbox_waiting(false);
+    fn read_endings(&self, prefix: &str) -> Vec<Record> {
+        self.effects.archive.read_records(prefix, &get_prefix_end(prefix), usize::MAX)
     }
 
-    /// Returns how many documents of earlier runs on `link` wait for the holders, or for [`Node::confirm_outbox`].
-    pub fn count_unconfirmed_documents(&self, link: LinkId) -> usize {
-        self.links[link.get_index()].replica.count_unconfirmed_documents()
-    }
-
-    /// Returns whether a former holder may know of the ending of an unconfirmed document.
-    fn has_former_documents(&self) -> bool {
-        let Recovery { is_outbox_waiting, former_holders_until, .. } = &*self.recovery;
-        *is_outbox_waiting && self.links.iter().any(|link| link.replica.has_unconfirmed_document(*former_holders_until))
-    }
-
-    /// Reads the former holders from the disk or from a merged record, and makes the documents of earlier runs wait for them.
-    pub(super) fn load_former_holders(&mut self) {
-        let key = format_setting_key(FORMER_HOLDERS.0, FORMER_HOLDERS.1);
-        self.recovery.former_holders = self.find_value(&key).unwrap_or_default();
-        self.recovery.former_holders_until = self.find_record(&key).map(|record| record.stamp).unwrap_or_default();
-        if self.recovery.is_outbox_waiting || !self.recovery.former_holders.is_empty() {
-            self.recovery.is_outbox_waiting = false;
-            self.set_outbox_waiting(true);
-        }
-    }
-
-    fn store_former_holders(&mut self, now: Time, lists: Vec<Vec<PublicKey>>) {
-        if self.recovery.former_holders != lists {
-            let value = (!lists.is_empty()).then(|| wire::encode(&lists));
-            self.write_setting(now, FORMER_HOLDERS.0, FORMER_HOLDERS.1, value);
-            self.recovery.former_holders = lists;
-            self.recovery.former_holders_until =
-                now.shift(self.wall_clock_offset).max(self.recovery.former_holders_until);
-        }
-    }
-
-    fn get_holder_keys(&self) -> Vec<PublicKey> {
-        self.recovery.locator.holders.iter().map(|(key, _)| *key).collect()
-    }
-
-    fn has_quorum(&self, holder_keys: &[PublicKey]) -> bool {
-        let links = holder_keys.iter().filter_map(|&key| self.find_peer_link(key));
-        2 * links.filter(|link| self.recovery.answers.contains_key(link)).count() >= holder_keys.len()
-    }
-
-    /// Stores the list of holders that is about to change, unless half have answered. One of them may still return a document.
-    pub(super) fn retain_former_holders(&mut self, now: Time) {
-        let (holder_keys, mut lists) = (self.get_holder_keys(), self.recovery.former_holders.clone());
-        if !self.has_quorum(&holder_keys) && !lists.contains(&holder_keys) {
-            lists.push(holder_keys);
-            self.store_former_holders(now, lists);
-        }
-    }
-
-    /// Resumes the documents of earlier runs once half of each list of holders has answered.
-    pub(super) fn review_outbox(&mut self, now: Time) {
-        if self.recovery.former_holders.iter().all(|keys| self.has_quorum(keys)) {
-            self.store_former_holders(now, Vec::new());
-        }
-        let awaits_former_holders = !self.recovery.former_holders.is_empty() && self.has_former_documents();
-        if self.has_quorum(&self.get_holder_keys()) && !awaits_former_holders {
-            self.set_outbox_waiting(false);
-        }
-    }
-
-    /// Stops or resumes the sending of the documents of earlier runs.
-    pub(super) fn set_outbox_waiting(&mut self, is_waiting: bool) {
-        if std::mem::replace(&mut self.recovery.is_outbox_waiting, is_waiting) != is_waiting {
-            for link in self.iter_links() {
-                self.links[link.get_index()].replica.set_awaits_holders(is_waiting);
-                self.activate_link(link);
+    /// Returns the durable endings of each link, with `later_records` in place of those with their keys.
+    pub(super) fn load_endings(&self, later_records: &[Record]) -> BTreeMap<LinkId, Endings> {
+        let mut endings = BTreeMap::<_, Endings>::new();
+        for record in self.read_endings(&format_setting_key(ENDED_SECTION, "")).iter().chain(later_records) {
+            let Some(((id, position), value)) = parse_ending_key(&record.key).zip(record.value.as_ref()) else {
+                continue;
+            };
+            let Some(link_endings) = self.find_link(id).map(|link| endings.entry(link).or_default()) else { continue };
+            let Some(position) = position else {
+                link_endings.pruned_end = record.stamp.0 as u64;
+                continue;
+            };
+            let ending = Ending::decode(value);
+            if let Ending::Withdrawn(Some(hash)) = ending {
+                let highest = link_endings.withdrawn_numbers.entry(hash).or_default();
+                *highest = position.max(*highest);
             }
+            link_endings.by_position.insert(position, ending);
         }
-    }
-
-    /// Returns the trustline, the outbox position and the setting's value of each ended document.
-    fn list_ended_documents(&self) -> impl Iterator<Item = (TrustlineId, u64, Vec<u8>)> + use<> {
-        self.list_values(&format_setting_key(ENDED_SECTION, "")).into_iter().filter_map(|(key, value)| {
-            let (id, position) = key.split_once('/')?;
-            Some((id.parse().ok()?, position.parse().ok()?, value))
-        })
+        endings
     }
 
     /// Returns the trustlines on which the owner has ever withdrawn a document.
     pub fn list_withdrawing_trustlines(&self) -> BTreeSet<TrustlineId> {
-        self.list_ended_documents().filter_map(|(id, _, value)| (value == WITHDRAWN).then_some(id)).collect()
+        let records = self.read_endings(&format_setting_key(ENDED_SECTION, "")).into_iter();
+        let withdrawals =
+            records.filter(|record| record.value.as_ref().is_some_and(|value| value.starts_with(WITHDRAWN)));
+        withdrawals.filter_map(|record| Some(parse_ending_key(&record.key)?.0)).collect()
     }
 
-    pub(super) fn repeat_ended_documents(&mut self) {
-        for (id, position, value) in self.list_ended_documents() {
-            let Some(link) = self.find_link(id) else { continue };
-            let rejection = value.strip_prefix(REFUSED).and_then(|bytes| wire::decode(bytes).ok());
+    /// Applies `endings` to the documents of earlier runs. One that may have ended is listed as refused.
+    pub(super) fn apply_endings(&mut self, endings: &BTreeMap<LinkId, Endings>) {
+        for (&link, Endings { by_position, withdrawn_numbers, pruned_end }) in endings {
+            let last_position = by_position.keys().next_back().map_or(0, |position| *position).max(*pruned_end);
             let replica = &mut self.links[link.get_index()].replica;
-            replica.end_document(position, value == WITHDRAWN, rejection, &mut self.effects);
+            replica.skip_position(last_position);
+            for position in Vec::from_iter(replica.list_stored_positions(0).take_while(|other| *other <= last_position))
+            {
+                let (replica, ending) = (&mut self.links[link.get_index()].replica, by_position.get(&position));
+                let Some(document) = replica.find_earlier_document(position) else {
+                    // A wrong clock has given the older decision the later stamp.
+                    if replica.is_submitted(position) && !matches!(ending, None | Some(Ending::Resubmitted)) {
+                        self.write_ending(link, position, Time::default(), RESUBMITTED.into());
+                    }
+                    continue;
+                };
+                match ending {
+                    Some(Ending::Withdrawn(_) | Ending::Dismissed) => {
+                        replica.delete_ended_document(position, &mut self.effects)
+                    }
+                    Some(Ending::Refused(cause, _)) => {
+                        replica.outdate_document(position, cause.clone(), &mut self.effects)
+                    }
+                    None if position < *pruned_end
+                        || withdrawn_numbers.get(&hash_number(document)) > Some(&position) =>
+                    {
+                        replica.outdate_document(position, None, &mut self.effects)
+                    }
+                    None | Some(Ending::Resubmitted) => {}
+                }
+            }
+            self.activate_link(link);
+        }
+    }
+
+    /// Deletes the oldest endings other than withdrawals, once they have grown by [`KEPT_ENDING_BYTES`]. A copy of such a
+    /// document is then listed as refused without its cause.
+    pub(super) fn prune_endings(&mut self) {
+        if self.recovery.unpruned_bytes < KEPT_ENDING_BYTES {
+            return;
+        }
+        self.recovery.unpruned_bytes = 0;
+        let records = self.read_endings(&format_setting_key(ENDED_SECTION, ""));
+        let find_prunable = |record: &Record| {
+            let (id, position) = parse_ending_key(&record.key)
+                .filter(|_| !record.value.as_ref().is_some_and(|value| value.starts_with(WITHDRAWN)))?;
+            let (link, position) = (self.find_link(id)?, position?);
+            // A document that is still queued must stay above the pruned ones.
+            self.list_outbox(link).next().is_none_or(|first| position < first.position).then_some((link, position))
+        };
+        let mut prunable =
+            Vec::from_iter((0..records.len()).filter_map(|index| Some((index, find_prunable(&records[index])?))));
+        prunable.sort_by_key(|(index, _)| records[*index].stamp);
+        let mut kept_bytes = 0;
+        while kept_bytes < KEPT_ENDING_BYTES
+            && let Some((index, _)) = prunable.pop()
+        {
+            kept_bytes += count_bytes(&records[index]);
+        }
+        prunable.sort_unstable();
+        for run in prunable.chunk_by(|(first, (link, _)), (second, (other, _))| first + 1 == *second && link == other) {
+            let [(first_index, (link, _)), (last_index, _)] = [run[0], run[run.len() - 1]];
+            let stamp = Time(run.iter().map(|(_, (_, position))| *position as i64 + 1).max().unwrap_or(0));
+            let record = Record { key: self.format_ending_key(link, PRUNED_NAME), stamp, value: Some(Vec::new()) };
+            self.effects.write(Write::MergeRecord(record.into()));
+            self.effects.write(Write::DeleteRecords(
+                records[first_index].key.clone()..format!("{}\0", records[last_index].key),
+            ));
         }
     }
 }

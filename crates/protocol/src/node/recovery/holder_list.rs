@@ -29,6 +29,11 @@ impl Node {
         _ = if is_colocated { links.insert(link) } else { links.remove(&link) };
     }
 
+    /// Takes whether partners have an address at which they can dial this node.
+    pub fn set_reachable(&mut self, is_reachable: bool) {
+        self.recovery.is_reachable = is_reachable;
+    }
+
     fn may_hold(&self, link: LinkId) -> bool {
         let trustline = self.get_trustline(link);
         !(trustline.is_blocked || self.excluded_trustlines.contains(&trustline.id))

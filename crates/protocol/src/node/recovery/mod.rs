@@ -2,13 +2,15 @@
 //!
 //! A node cannot tell by itself that its disk is old. So after each start it compares no log until its holders have
 //! said what they store, or a timeout has passed. Without that comparison it saves, sends and sets off nothing. The documents
-//! of earlier runs have no such timeout: see [`endings`].
+//! of earlier runs have no such timeout: see [`quorum`].
 
 mod download;
 mod endings;
 mod holder;
 mod holder_list;
 mod losses;
+mod merge;
+mod quorum;
 mod upload;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,29 +19,32 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use self::download::{Download, RecoveredOutbox};
+use self::download::{CONFLICT_SECTION, Download};
 use self::endings::UnlistedRefusal;
 use self::holder::HeldRecords;
 use self::losses::{LOSS_REPORT_DURATION, LOST_PREFIX};
+use self::merge::FetchedRecord;
 use self::upload::{Changes, Upload};
 use super::effects::Effect;
 use super::{Node, RequestId};
 use crate::ledger::{Effects, LedgerEffect, LedgerMessage, SignedHead, Violation};
 use crate::recovery::{
-    HolderStatus, IGNORED_LOGS_KEY, LOCATOR_KEY, Locator, RECOVERY_VERSION, RESTORE_KEY, RecoveryKey, RecoveryMessage,
-    RecoveryOptions, RecoveryStatus, SegmentHeader,
+    HolderStatus, IGNORED_LOGS_KEY, LOCATOR_KEY, Locator, OLD_LOCATOR_KEY, RECOVERY_VERSION, RESTORE_KEY, RecoveryKey,
+    RecoveryMessage, RecoveryOptions, RecoveryStatus, SegmentHeader,
 };
+use crate::storage::format_setting_key;
 use crate::wire::Message;
 use crate::{Digest, LinkId, PublicKey, Time, TrustlineId, wire};
 
 /// How long a node without evidence of a loss waits for absent holders, from its first connection.
 const START_TIMEOUT: Duration = Duration::from_secs(1);
-/// The same for a restored node, which also needs the answers of half of its holders.
+/// The same for a restored node, which also needs the answers of most of its holders.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(10);
 
 const PROGRESS_PREFIX: &str = "local/progress/";
 const STALE_PREFIX: &str = "local/stale/";
 const CONFIRMED_AT_KEY: &str = "local/confirmed-at";
+const CONFIRMATION_KEY: &str = "local/needs-confirmation";
 const RECOVERED_UNTIL_KEY: &str = "local/recovered-until";
 
 /// What a node knows of the record at one partner.
@@ -109,7 +114,18 @@ pub(super) struct Recovery {
     unapplied_count: usize,
     /// The outbox has yet to follow the settings of a fetched record.
     has_merged_settings: bool,
-    recovered_outbox: Option<RecoveredOutbox>,
+    /// They join the outbox once the holders are heard.
+    fetched_records: Vec<FetchedRecord>,
+    /// Only the owner ends this restore.
+    needs_confirmation: bool,
+    /// See [`OLD_LOCATOR_KEY`].
+    has_old_locator: bool,
+    /// The node has announced an address or a relay.
+    is_reachable: bool,
+    /// The trustlines that the disk or a fetched record names in [`CONFLICT_SECTION`].
+    log_conflicts: BTreeSet<TrustlineId>,
+    /// The size of the endings that have become prunable since the last pruning.
+    unpruned_bytes: usize,
     recovered_until: Option<Time>,
     confirmed_at: Option<Time>,
     /// See [`IGNORED_LOGS_KEY`]. It holds for the rest of the run in which the restore ends.
@@ -157,6 +173,12 @@ impl Node {
             recovered_until: self.find_value(RECOVERED_UNTIL_KEY),
             confirmed_at: self.find_value(CONFIRMED_AT_KEY),
             ignores_logs: self.find_record(IGNORED_LOGS_KEY).is_some(),
+            needs_confirmation: self.find_record(CONFIRMATION_KEY).is_some(),
+            has_old_locator: self.find_record(OLD_LOCATOR_KEY).is_some(),
+            log_conflicts: (self.list_values(&format_setting_key(CONFLICT_SECTION, "")).iter())
+                .filter_map(|(id, _)| id.parse().ok())
+                .collect(),
+            unpruned_bytes: usize::MAX / 2,
             changes: Changes::new(now, self.links.len()),
             held: HeldRecords::new(self.load_link_values(holder::ACCOUNT_PREFIX)),
             ..Recovery::default()
@@ -175,7 +197,7 @@ impl Node {
             self.recovery.is_outbox_waiting = true;
         }
         self.load_former_holders();
-        self.repeat_ended_documents();
+        self.apply_endings(&self.load_endings(&[]));
     }
 
     fn load_link_values<T: serde::de::DeserializeOwned>(&self, prefix: &str) -> BTreeMap<LinkId, T> {
@@ -282,10 +304,19 @@ impl Node {
 
     /// Takes the end of the connection of `link`.
     pub(super) fn end_recovery_session(&mut self, link: LinkId) {
+        let replica = &self.links[link.get_index()].replica;
+        if replica.has_conflict && self.recovery.key.is_some() && self.recovery.log_conflicts.insert(replica.id) {
+            self.write_conflict(link, Some(Vec::new()));
+        }
         self.recovery.deferred_starts.remove(&link);
         self.recovery.catching_up_links.remove(&link);
         self.recovery.held.end_session(link);
         self.recovery.needs_review |= self.recovery.sessions.remove(&link).is_some();
+    }
+
+    fn write_conflict(&mut self, link: LinkId, value: Option<Vec<u8>>) {
+        let (now, id) = (self.recovery.changes.started_at, self.links[link.get_index()].replica.id);
+        self.write_setting(now, CONFLICT_SECTION, &id.to_string(), value);
     }
 
     pub(super) fn handle_recovery_message(
@@ -369,6 +400,10 @@ impl Node {
             return;
         }
         self.check_double_loss(now, link);
+        // A late holder may still return the other log.
+        if !self.recovery.ignores_logs && self.recovery.log_conflicts.remove(&self.links[link.get_index()].replica.id) {
+            self.write_conflict(link, None);
+        }
         let entry_count = self.links[link.get_index()].replica.record.state.head.entry_count;
         self.recovery.catching_up_links.remove(&link);
         let known_count = self.recovery.stale_counts.remove(&link);
@@ -417,7 +452,10 @@ impl Node {
                 self.mark_stale(link, 0);
             }
         }
-        self.delete_records(IGNORED_LOGS_KEY.into());
+        [IGNORED_LOGS_KEY, CONFIRMATION_KEY, OLD_LOCATOR_KEY]
+            .into_iter()
+            .for_each(|key| self.delete_records(key.into()));
+        (self.recovery.needs_confirmation, self.recovery.has_old_locator) = (false, false);
         self.leave_restored_mode(now);
     }
 
@@ -425,7 +463,8 @@ impl Node {
     fn review_answers(&mut self, now: Time) {
         let holders = self.list_holders();
         let answers = Vec::from_iter(holders.iter().filter_map(|link| self.recovery.answers.get(link).copied()));
-        let has_quorum = 2 * answers.len() >= holders.len();
+        // Half would not do: the block of one of two holders reaches only the other.
+        let has_quorum = 2 * answers.len() > holders.len() || holders.is_empty();
         let has_all_answers = !holders.is_empty() && answers.len() == holders.len();
         let mut downloads = holders.iter().filter_map(|link| self.recovery.sessions.get(link)?.download.as_ref());
         if self.recovery.unapplied_count > 0 || downloads.any(|download| download.is_awaited()) {
@@ -435,14 +474,11 @@ impl Node {
             self.open_gate(now);
         }
         if self.recovery.gate == Gate::Open {
-            if self.is_restored() && has_quorum && answers.contains(&true) && !self.has_unwitnessed_documents() {
+            if self.is_restored() && has_quorum && self.has_complete_record() {
                 self.finish_restore(now);
             }
-            self.restore_outbox(now);
-            // An older record than the restored one can have an ending too, if it is of another run.
             if std::mem::take(&mut self.recovery.has_merged_settings) {
-                self.repeat_ended_documents();
-                self.load_former_holders();
+                self.merge_records(now);
             }
             if !self.is_restored() {
                 self.review_outbox(now);
@@ -450,10 +486,19 @@ impl Node {
         }
     }
 
+    /// Returns whether a holder has shown that this disk has all decisions, so that the owner need not confirm that.
+    fn has_complete_record(&self) -> bool {
+        let Recovery { answers, needs_confirmation, has_old_locator, holder_count, .. } = &*self.recovery;
+        let holders = self.list_holders();
+        let may_lack_holders = *has_old_locator && !self.recovery.is_reachable && holders.len() < *holder_count;
+        holders.iter().any(|&link| answers.get(&link) == Some(&true) && !self.has_shared_loss(link))
+            && !(*needs_confirmation || may_lack_holders || self.has_unwitnessed_documents())
+    }
+
     /// Returns whether a paused document is newer than every record, so that no holder would know of its withdrawal.
     fn has_unwitnessed_documents(&self) -> bool {
-        let Recovery { answers, progress, recovered_outbox, recovered_until, confirmed_at, .. } = &*self.recovery;
-        let recovered_stamp = recovered_outbox.as_ref().map(|outbox| outbox.stamp).max(*recovered_until);
+        let Recovery { answers, progress, fetched_records, recovered_until, confirmed_at, .. } = &*self.recovery;
+        let recovered_stamp = fetched_records.iter().map(|record| record.stamp).max().max(*recovered_until);
         // This disk has left the lost run before that record, so that run has had none of its later documents.
         if recovered_stamp > progress.values().map(|progress| progress.sent_stamp).max().max(*confirmed_at) {
             return false;
@@ -506,6 +551,7 @@ impl Node {
         }
         self.advance_uploads(now);
         self.list_stored_refusals();
+        self.prune_endings();
     }
 
     /// Returns whether the only timer is that of the next upload of entries.

@@ -192,7 +192,7 @@ impl Node {
     /// A restored node uploads nothing, so that it never replaces a record that it has not heard.
     pub(super) fn advance_uploads(&mut self, now: Time) {
         self.pass_due_changes(now);
-        if self.recovery.gate == Gate::Open && !self.is_restored() && self.recovery.recovered_outbox.is_none() {
+        if self.recovery.gate == Gate::Open && !self.is_restored() && self.recovery.fetched_records.is_empty() {
             self.restart_refused_upload();
             if self.choose_holders(now) | !std::mem::replace(&mut self.recovery.changes.is_locator_current, true) {
                 self.update_locator();

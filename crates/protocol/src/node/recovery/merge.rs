@@ -1,0 +1,135 @@
+//! Adds the queued documents, the refusals and the splits of all fetched records to those of the disk.
+//!
+//! No record is preferred for its stamp: a holder that lags has the latest one, and clocks can be wrong.
+
+use std::collections::BTreeMap;
+
+use super::RECOVERED_UNTIL_KEY;
+use super::endings::{Ending, Endings, hash_number, parse_ending_key};
+use crate::lift::Split;
+use crate::node::{DisconnectReason, Node};
+use crate::storage::{OutboxRecord, Record, Refusal, Write, format_setting_key, get_prefix_end};
+use crate::{LinkId, PublicKey, Time, wire};
+
+const SPLIT_SECTION: &str = "splits";
+/// The record has the latest splits, at about 250 bytes each.
+const MAX_SPLIT_COUNT: usize = 1000;
+
+/// A split with the peer's key of each edge, because another disk numbers its links differently.
+type StoredSplit = (Split, [Option<PublicKey>; 2]);
+
+/// The number of snapshots that had started before an [`OutboxRecord`], and its encoding, which takes less memory.
+type FetchedDocument = (u32, Box<[u8]>);
+
+/// What one partner has returned that does not merge as a plain setting.
+#[derive(Default)]
+pub(super) struct FetchedRecord {
+    /// The stamp of its last new segment.
+    pub stamp: Time,
+    pub documents: BTreeMap<(LinkId, u64), FetchedDocument>,
+    /// It has a segment that this node cannot use, so the earlier ones may be of any age.
+    pub is_damaged: bool,
+    /// The settings that add to a list of the owner's, in the transaction that stores them.
+    pub reports: Vec<Record>,
+}
+
+/// Returns whether the setting `record` has a refusal or a split.
+pub(super) fn is_report(record: &Record) -> bool {
+    let ending = record.value.as_deref().filter(|_| parse_ending_key(&record.key).is_some()).map(Ending::decode);
+    matches!(ending, Some(Ending::Refused(_, Some(_))))
+        || record.key.starts_with(&format_setting_key(SPLIT_SECTION, ""))
+}
+
+impl Node {
+    /// Reports `split` to the owner, also after the loss of the disk.
+    pub(in crate::node) fn record_split(&mut self, split: Split) {
+        if self.recovery.key.is_some() {
+            let prefix = format_setting_key(SPLIT_SECTION, "");
+            let mut earlier = self.effects.archive.read_records(&prefix, &get_prefix_end(&prefix), usize::MAX);
+            earlier.sort_by_key(|record| record.stamp);
+            earlier.into_iter().rev().skip(MAX_SPLIT_COUNT - 1).for_each(|record| self.delete_records(record.key));
+            let peer_keys = [split.upstream, split.downstream].map(|edge| Some(self.get_peer_key(edge?.link)));
+            let (key, value) = (format!("{prefix}{}", split.lift_id), Some(wire::encode(&(&split, peer_keys))));
+            self.write_record(Record { key, stamp: split.detected_at, value });
+        }
+        self.effects.write(Write::Split(split.into()));
+    }
+
+    /// Merges the fetched records, whose other settings must be durable.
+    pub(super) fn merge_records(&mut self, now: Time) {
+        let mut records = std::mem::take(&mut self.recovery.fetched_records);
+        records.sort_by_key(|record| record.stamp);
+        let mut reports = Vec::from_iter(records.iter_mut().flat_map(|record| std::mem::take(&mut record.reports)));
+        reports.sort_by(|first, second| (&first.key, second.stamp).cmp(&(&second.key, first.stamp)));
+        reports.dedup_by(|second, first| first.key == second.key);
+        reports.retain(|report| self.find_record(&report.key).is_none_or(|own| own.stamp < report.stamp));
+        let endings = self.load_endings(&reports);
+        self.apply_endings(&endings);
+        self.restore_reports(reports);
+        self.load_former_holders();
+        for FetchedRecord { stamp, documents, is_damaged, .. } in records {
+            for ((link, position), (_, bytes)) in documents {
+                let Ok(record) = wire::decode(&bytes) else { continue };
+                let record = OutboxRecord { precedes_missing_entries: is_damaged, ..record };
+                self.restore_document(now, (link, position), record, endings.get(&link));
+            }
+            self.recovery.recovered_until = self.recovery.recovered_until.max(Some(stamp));
+        }
+        self.apply_endings(&endings);
+        if let Some(stamp) = self.recovery.recovered_until {
+            self.write_value(RECOVERED_UNTIL_KEY.into(), &stamp);
+            self.effects.require_sync();
+        }
+        (self.effects.outbox_bytes, self.recovery.unpruned_bytes) = (usize::MAX, usize::MAX / 2);
+    }
+
+    fn restore_document(
+        &mut self,
+        now: Time,
+        (link, position): (LinkId, u64),
+        record: OutboxRecord,
+        endings: Option<&Endings>,
+    ) {
+        let replica = &self.links[link.get_index()].replica;
+        let ending = endings.and_then(|endings| endings.by_position.get(&position));
+        let has_ended = matches!(ending, Some(Ending::Withdrawn(_) | Ending::Dismissed | Ending::Refused(_, Some(_))));
+        if has_ended || !replica.lacks_document(position, &record, &self.effects) {
+            return;
+        }
+        // Only the comparison of the logs tells whether the document was saved or refused since.
+        if !replica.can_import() {
+            self.disconnect_link(now, link, DisconnectReason::RecoveredEntries);
+        }
+        self.links[link.get_index()].replica.import_document(position, record, &mut self.effects);
+        // An earlier confirmation does not cover a document that the owner has not seen.
+        self.recovery.is_outbox_waiting = true;
+        self.activate_link(link);
+    }
+
+    /// Stores `reports`, and lists them for the owner: each split, and the last refusal of each number that is not queued.
+    fn restore_reports(&mut self, reports: Vec<Record>) {
+        let mut refusals = BTreeMap::new();
+        for report in reports {
+            let value = report.value.as_deref().unwrap_or_default();
+            if let Some((id, _)) = parse_ending_key(&report.key) {
+                if let (Some(link), Ending::Refused(Some((rejection, refused_at)), Some(document))) =
+                    (self.find_link(id), Ending::decode(value))
+                    && self.find_pending_document(link, document.get_kind(), &document.number).is_none()
+                {
+                    refusals.insert((link, hash_number(&document)), Refusal { link, document, rejection, refused_at });
+                }
+            } else if let Ok((mut split, peer_keys)) = wire::decode::<StoredSplit>(value) {
+                for (edge, peer_key) in [&mut split.upstream, &mut split.downstream].into_iter().zip(peer_keys) {
+                    if let Some((edge, peer_key)) = edge.as_mut().zip(peer_key) {
+                        edge.link = self.restore_trustline(peer_key, None);
+                    }
+                }
+                self.effects.write(Write::Split(split.into()));
+            }
+            self.effects.write(Write::MergeRecord(report.into()));
+        }
+        let mut refusals = Vec::from_iter(refusals.into_values());
+        refusals.sort_by_key(|refusal| refusal.refused_at);
+        refusals.into_iter().for_each(|refusal| self.effects.write(Write::Refusal(refusal.into())));
+    }
+}

@@ -1,0 +1,278 @@
+//! Each queued document ends as saved, refused or withdrawn, whichever holders return it and in whatever order.
+
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::{Document, DocumentBody, Rejection, Setting, SubmitError};
+use sinbrook_protocol::lift::{Split, SplitEdge};
+use sinbrook_protocol::wire::Message;
+use sinbrook_simulator::simulator::{CrashKind, FaultKind, Options, Reply, Simulation, build_invoice};
+
+use crate::invariants::REST_TIMEOUT;
+use crate::recovery::{
+    CENT, CUSTOMER, HOLDERS, OWNER, THIEF, block_key, build_network, list_invoices, queue_invoice_to_absent_customer,
+    restart_without_two_holders, stop_firms, withdraw_document,
+};
+use crate::support::{DAY, HOUR, LIMIT, LONG_OUTAGE, MINUTE, QUEUED, Ring, SAVED, SECOND, SimulationExt};
+
+fn crash_owner(simulation: &mut Simulation, kind: CrashKind) {
+    simulation.start_fault(FaultKind::Crash(OWNER, kind), SECOND);
+    simulation.run_for(2 * SECOND);
+}
+
+fn queue_invoice(simulation: &mut Simulation, number: &str, amount: Amount) {
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice(number, amount)), QUEUED);
+    simulation.run_for(3 * SECOND);
+}
+
+fn build_network_without_customer() -> Simulation {
+    let mut simulation = build_network(0);
+    stop_firms(&mut simulation, &[CUSTOMER], HOUR);
+    simulation.run_for(10 * SECOND);
+    simulation
+}
+
+fn list_refusals(simulation: &Simulation) -> Vec<String> {
+    simulation.get_disk(OWNER).get_refusals().iter().map(|refusal| refusal.document.number.clone()).collect()
+}
+
+/// Returns the saved invoices and the refused documents, once all firms are back.
+fn list_outcomes(simulation: &mut Simulation) -> [Vec<String>; 2] {
+    simulation.run_for(DAY);
+    assert_eq!(simulation.get_view(OWNER, CUSTOMER).pending_count, 0);
+    [list_invoices(simulation, CUSTOMER, OWNER), list_refusals(simulation)]
+}
+
+fn build_limit(limit: Amount) -> Document {
+    Document { number: limit.to_string(), body: DocumentBody::Amend(vec![Setting::AcceptedLimit(limit)]) }
+}
+
+/// Holder 1 has got its last segment under a clock that was ahead, and lacks the second invoice.
+#[test]
+fn record_with_the_latest_stamp_hides_no_document_of_another() {
+    for absence in [SECOND, 10 * MINUTE] {
+        let mut simulation = build_network_without_customer();
+        stop_firms(&mut simulation, &[2, 3], 20 * SECOND);
+        simulation.start_fault(FaultKind::WrongClock(OWNER, HOUR.as_micros() as i64), 5 * SECOND);
+        simulation.run_for(SECOND);
+        queue_invoice(&mut simulation, "first", CENT);
+        stop_firms(&mut simulation, &[1], MINUTE);
+        simulation.run_for(40 * SECOND);
+        queue_invoice(&mut simulation, "second", CENT);
+        stop_firms(&mut simulation, &[2], absence);
+        crash_owner(&mut simulation, CrashKind::EmptyDisk);
+        assert_eq!(list_outcomes(&mut simulation), [vec!["first", "second"], vec![]]);
+    }
+}
+
+/// Only holder 3 has the invoice. It answers after the restore, and before or after the customer.
+#[test]
+fn late_holder_returns_its_document_whatever_its_stamp() {
+    for (absence, expected) in [(10 * MINUTE, [vec!["only"], vec![]]), (2 * HOUR, [vec![], vec!["only"]])] {
+        let mut simulation = build_network_without_customer();
+        stop_firms(&mut simulation, &[1, 2], 20 * SECOND);
+        queue_invoice(&mut simulation, "only", CENT);
+        stop_firms(&mut simulation, &[3], absence);
+        crash_owner(&mut simulation, CrashKind::EmptyDisk);
+        simulation.run_for(5 * MINUTE);
+        crash_owner(&mut simulation, CrashKind::EmptyDisk);
+        assert_eq!(list_outcomes(&mut simulation), expected);
+    }
+}
+
+#[test]
+fn invoice_that_is_issued_again_outlasts_its_withdrawal() {
+    for (is_before_loss, restarts) in [(true, false), (false, false), (false, true)] {
+        let mut simulation = build_network_without_customer();
+        queue_invoice(&mut simulation, "A", CENT);
+        let backup = simulation.take_backup(OWNER);
+        withdraw_document(&mut simulation, CUSTOMER, "A");
+        simulation.run_for(3 * SECOND);
+        is_before_loss.then(|| queue_invoice(&mut simulation, "A", CENT));
+        stop_firms(&mut simulation, &HOLDERS, MINUTE);
+        crash_owner(&mut simulation, CrashKind::OldDisk(backup));
+        (!is_before_loss).then(|| queue_invoice(&mut simulation, "A", CENT));
+        restarts.then(|| crash_owner(&mut simulation, CrashKind::Kill));
+        assert_eq!(list_outcomes(&mut simulation), [vec!["A"], vec![]], "{is_before_loss} {restarts}");
+    }
+}
+
+#[test]
+fn withdrawal_of_a_repeat_covers_the_copy_at_the_holders() {
+    let mut simulation = build_network_without_customer();
+    let backup = simulation.take_backup(OWNER);
+    queue_invoice(&mut simulation, "A", CENT);
+    stop_firms(&mut simulation, &HOLDERS, MINUTE);
+    crash_owner(&mut simulation, CrashKind::OldDisk(backup));
+    queue_invoice(&mut simulation, "A", CENT);
+    withdraw_document(&mut simulation, CUSTOMER, "A");
+    assert_eq!(list_outcomes(&mut simulation), [vec![], vec!["A"]]);
+}
+
+/// Holder 3 has missed the withdrawal. It returns after the owner's confirmation, and before the other holders.
+#[test]
+fn confirmation_covers_no_document_that_the_owner_has_not_seen() {
+    for stale_absence in [2 * MINUTE, 20 * MINUTE] {
+        let mut simulation = build_network_without_customer();
+        queue_invoice(&mut simulation, "A", CENT);
+        stop_firms(&mut simulation, &[3], stale_absence);
+        withdraw_document(&mut simulation, CUSTOMER, "A");
+        simulation.run_for(3 * SECOND);
+        stop_firms(&mut simulation, &[1, 2], 3 * HOUR);
+        crash_owner(&mut simulation, CrashKind::EmptyDisk);
+        simulation.run_for(10 * MINUTE);
+        simulation.confirm_restore(OWNER);
+        assert_eq!(list_outcomes(&mut simulation), [[""; 0]; 2]);
+    }
+}
+
+/// The owner and some holders return to backups of one moment. The others have the withdrawal, and answer late.
+#[test]
+fn holders_that_have_lost_their_disks_with_the_owner_vouch_for_nothing() {
+    for lost_count in [2, 3] {
+        let mut simulation = build_network_without_customer();
+        queue_invoice(&mut simulation, "A", CENT);
+        let firms = [OWNER].into_iter().chain(HOLDERS).take(1 + lost_count);
+        let backups = Vec::from_iter(firms.map(|firm| (firm, simulation.take_backup(firm))));
+        withdraw_document(&mut simulation, CUSTOMER, "A");
+        for &(firm, _) in &backups {
+            let peer = if firm == OWNER { THIEF } else { firm % CUSTOMER + 1 };
+            assert_eq!(simulation.post_document(firm, peer, build_invoice("proof", CENT)), SAVED);
+        }
+        simulation.run_for(3 * SECOND);
+        stop_firms(&mut simulation, &HOLDERS[lost_count..], 3 * HOUR);
+        for (firm, backup) in backups {
+            let kind = if firm == OWNER { CrashKind::OldDisk(backup) } else { CrashKind::EmptyDisk };
+            simulation.start_fault(FaultKind::Crash(firm, kind), SECOND);
+        }
+        simulation.run_for(DAY);
+        assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER), [""; 0], "{lost_count} lost holders");
+    }
+}
+
+#[test]
+fn blocked_one_of_two_holders_does_not_end_a_restore() {
+    let options = Options { holder_count: 3, confirms_restores: false, ..Options::default() };
+    let mut simulation = Simulation::new(3, options);
+    [1, 2].into_iter().for_each(|firm| simulation.open_trustline([OWNER, firm], [LIMIT; 2]));
+    assert!(simulation.run_until_idle(REST_TIMEOUT));
+    let backup = simulation.take_backup(OWNER);
+    assert_eq!(simulation.post_document(OWNER, 1, build_invoice("proof", CENT)), SAVED);
+    simulation.run_for(10 * MINUTE);
+    stop_firms(&mut simulation, &[1], 10 * SECOND);
+    block_key(&mut simulation, 1);
+    simulation.run_for(20 * SECOND);
+    stop_firms(&mut simulation, &[2], HOUR);
+    crash_owner(&mut simulation, CrashKind::OldDisk(backup));
+    simulation.run_for(MINUTE);
+    simulation.post_document(1, OWNER, build_invoice("false", CENT));
+    simulation.run_for(DAY);
+    assert_eq!(list_invoices(&simulation, OWNER, 1), ["proof"]);
+}
+
+/// Holder 3 has missed the refusals, and still has both invoices.
+#[test]
+fn open_refusal_returns_once_and_a_dismissed_one_does_not() {
+    for absence in [5 * MINUTE, HOUR] {
+        let mut simulation = build_network(0);
+        assert_eq!(simulation.post_document(CUSTOMER, OWNER, build_limit(CENT)), SAVED);
+        stop_firms(&mut simulation, &[CUSTOMER], MINUTE);
+        simulation.run_for(10 * SECOND);
+        ["dismissed", "open"].into_iter().for_each(|number| queue_invoice(&mut simulation, number, LIMIT));
+        stop_firms(&mut simulation, &[3], absence);
+        simulation.run_for(4 * MINUTE);
+        let refusal = simulation.get_disk(OWNER).get_refusals()[0].clone();
+        simulation.update_node(OWNER, |node| node.dismiss_refusal(0, &refusal));
+        assert_eq!(simulation.post_document(CUSTOMER, OWNER, build_limit(Amount::MAX)), SAVED);
+        simulation.run_for(3 * SECOND);
+        simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::EmptyDisk), 2 * MINUTE);
+        assert_eq!(list_outcomes(&mut simulation), [vec![], vec!["open"]]);
+        assert!(matches!(simulation.get_disk(OWNER).get_refusals()[0].rejection, Rejection::OverLimit { .. }));
+    }
+}
+
+/// Holder 3 still has the invoices whose endings are pruned.
+#[test]
+fn refusals_take_a_bounded_part_of_the_record_and_stay_refused() {
+    let (mut simulation, count) = (build_network(0), 30_000);
+    assert_eq!(simulation.post_document(CUSTOMER, OWNER, build_limit(CENT)), SAVED);
+    stop_firms(&mut simulation, &[CUSTOMER], 2 * MINUTE);
+    simulation.run_for(10 * SECOND);
+    for index in 0..count {
+        simulation.submit(simulation.get_time(), OWNER, CUSTOMER, build_invoice(format!("{index:0200}"), Amount(2)));
+    }
+    simulation.run_for(MINUTE);
+    stop_firms(&mut simulation, &[3], 30 * MINUTE);
+    simulation.run_for(10 * MINUTE);
+    let ending_count = simulation.get_disk(OWNER).get_records().keys().filter(|key| key.contains("ended")).count();
+    assert!(list_refusals(&simulation).len() == count && ending_count < count - 1_000, "{ending_count} endings");
+    simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::EmptyDisk), HOUR);
+    assert_eq!(simulation.post_document(CUSTOMER, OWNER, build_limit(Amount::MAX)), QUEUED);
+    let [saved, refused] = list_outcomes(&mut simulation);
+    assert_eq!([saved.len(), refused.len()], [0, count]);
+}
+
+#[test]
+fn refusal_that_waits_for_the_holders_takes_no_later_submission_with_it() {
+    for amount in [LIMIT, Amount(2)] {
+        let mut simulation = build_network(0);
+        assert_eq!(simulation.post_document(CUSTOMER, OWNER, build_limit(CENT)), SAVED);
+        stop_firms(&mut simulation, &[CUSTOMER], MINUTE);
+        simulation.run_for(10 * SECOND);
+        queue_invoice(&mut simulation, "A", LIMIT);
+        stop_firms(&mut simulation, &[1, 2], DAY);
+        simulation.run_for(HOUR);
+        assert_eq!(simulation.post_document(CUSTOMER, OWNER, build_limit(Amount::MAX)), SAVED);
+        assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("A", amount)), SAVED);
+    }
+}
+
+/// The owner is killed after the peer has saved an invoice that has passed the waiting documents.
+#[test]
+fn crash_refuses_no_credit_note_whose_invoice_waits_before_it() {
+    let body = DocumentBody::CreditNote { amount: CENT, invoice: Some("queued".into()), issue_date: None };
+    let mut simulation = restart_without_two_holders(&[Document { number: "credit".into(), body }]);
+    simulation.withhold_messages(CUSTOMER, |peer, message| peer == OWNER && matches!(message, Message::Ledger(_)));
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("new", CENT)), QUEUED);
+    simulation.set_interceptor(CUSTOMER, None);
+    crash_owner(&mut simulation, CrashKind::Kill);
+    simulation.run_for(15 * DAY);
+    assert_eq!(list_outcomes(&mut simulation), [vec!["new", "queued"], vec![]]);
+}
+
+#[test]
+fn outboxes_share_one_limit_that_stops_no_connected_peer() {
+    let mut simulation = queue_invoice_to_absent_customer();
+    stop_firms(&mut simulation, &[THIEF], MINUTE);
+    simulation.run_for(10 * SECOND);
+    simulation.update_node(OWNER, |node| node.set_memory_limit(8_000));
+    let post_invoice = |index: u32| simulation.post_document(OWNER, THIEF + index % 2, build_invoice(index, CENT));
+    let replies = Vec::from_iter((0..20).map(post_invoice));
+    assert_eq!(replies[0], QUEUED);
+    assert!(replies[10..].iter().all(|reply| matches!(reply, Reply::Answered(Err(SubmitError::OutboxFull(_))))));
+    assert_eq!(simulation.post_document(OWNER, 1, build_invoice("connected", CENT)), SAVED);
+    simulation.run_for(HOUR);
+    stop_firms(&mut simulation, &[CUSTOMER], MINUTE);
+    simulation.run_for(10 * SECOND);
+    queue_invoice(&mut simulation, "later", CENT);
+}
+
+/// Two firms are off for longer than the lift's deadlines.
+#[test]
+fn split_report_outlasts_the_disk() {
+    let mut ring = Ring::start(6, Options { holder_count: 3, ..Options::default() });
+    ring.add_common_peer();
+    ring.run_until_reserved(5);
+    let (absent, simulation) = ([2, 4].map(|position| ring.get_firm(position)), &mut ring.simulation);
+    stop_firms(simulation, &absent[..1], LONG_OUTAGE);
+    stop_firms(simulation, &absent[1..], 2 * LONG_OUTAGE);
+    simulation.run_for(4 * LONG_OUTAGE);
+    let list_splits = |simulation: &Simulation, firm| {
+        let find_peer = |edge: Option<SplitEdge>| Some(simulation.get_node(firm)?.get_trustline(edge?.link).id);
+        let describe_split = |split: &Split| (split.lift_id, [split.upstream, split.downstream].map(find_peer));
+        Vec::from_iter(simulation.get_disk(firm).get_splits().map(describe_split))
+    };
+    let firm = (0..6).find(|&firm| !list_splits(simulation, firm).is_empty()).expect("the lift is split");
+    let expected = list_splits(simulation, firm);
+    simulation.start_fault(FaultKind::Crash(firm, CrashKind::EmptyDisk), SECOND);
+    simulation.run_for(HOUR);
+    assert_eq!(list_splits(simulation, firm), expected);
+}
