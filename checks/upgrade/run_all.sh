@@ -2,7 +2,7 @@
 # Usage: checks/upgrade/run_all.sh NEW_PROGRAM OLD_PROGRAM...
 #
 # Upgrades the directories and backups of each OLD_PROGRAM. Meanwhile it upgrades a running network of 36 nodes of the
-# first one, and one of 15 nodes of the second; both must be release 0.4.0 or later. It prints PASS or FAIL for each case.
+# first one, and one of 15 nodes of the second; both must be release 0.5.0 or later. It prints PASS or FAIL for each case.
 # It needs Python 3.11, strace, and 200 loopback ports from BASE_PORT on.
 set -euo pipefail
 directory=$(dirname "$0") new_program=${1:?usage: run_all.sh NEW_PROGRAM OLD_PROGRAM...} base_port=${BASE_PORT:-22000}

@@ -186,9 +186,9 @@ class StoredData:
         return sum(status["reservation_count"] for status in read_statuses(self.traders))
 
     def check_open_lifts(self) -> Iterator[str]:
-        """Kills the loop at its first reservation or commit. From 0.4.0 on, some nodes also return without an upgrade."""
+        """Kills the loop at its first reservation or commit. From 0.5.0 on, some nodes also return without an upgrade."""
         version = subprocess.check_output([self.old_program, "--version"], text=True).split()[-1]
-        is_compatible = [int(part) for part in version.split(".")] >= [0, 4, 0]
+        is_compatible = [int(part) for part in version.split(".")] >= [0, 5, 0]
         for kill_condition in self.count_reservations, self.count_committed_lifts:
             for upgraded_nodes in [self.traders, self.traders[::2]] if is_compatible else [self.traders]:
                 yield from self.check_open_lift(kill_condition, upgraded_nodes)

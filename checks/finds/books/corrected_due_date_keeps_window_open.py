@@ -1,4 +1,3 @@
-# Expected failure: bug 10515
 """With the source books, an export corrects an invoice's due date to yesterday. The window still follows the first date, so the overdue invoice is set off.
 The control's first export has the right date."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10525
 """With the source books, an invoice is first exported with a mistyped later date. The next export corrects the date, and the one after it omits the paid
 invoice, but it stays in the balance. The control has no mistyped date."""
 

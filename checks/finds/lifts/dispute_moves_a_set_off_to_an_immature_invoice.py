@@ -1,6 +1,5 @@
-# Expected failure: bug 10906
 """With --after-due-date, a loop cancels the due invoice A-1 provisionally, and the customer disputes it. The cut-off then pays B-1, which is
-due in 60 days, for good."""
+due in 60 days. No command undoes the loop, so the dispute's answer must name that amount, and the disputed invoice must stay open."""
 
 import datetime
 import time
@@ -41,16 +40,17 @@ def run_scenario(options):
                 0, 1, "invoice", "B-1", AMOUNT, issue_date=str(today), due_date=str(today + datetime.timedelta(60))
             )
         )
-        if not options.control:
-            log_message("dispute:", network.post_document(1, 0, "dispute", "D-1", invoices=["A-1"]))
+        answer = {} if options.control else network.post_document(1, 0, "dispute", "D-1", invoices=["A-1"])[1]
+        log_message("dispute:", answer)
         set_time_of_day(network, 60)
         assert wait_until(lambda: network.get_trustline(1, 0)["provisional"] == "0.00", 60), (
             "the cut-off did not pass within 60 s"
         )
         invoices = summarize_invoices(network, 1, 0)
-        print("expected: B-1, which is due in 60 days, keeps its remainder of 1000.00 (L15)")
+        print("expected: the cut-off pays B-1 instead of A-1 exactly if the answer has said so (L10, L15)")
         print("got:", invoices)
-        return invoices["B-1"]["remainder"] != "1000.00"
+        expected = ["1000.00", "0.00"] if answer.get("set_off_amount") == "1000.00" else ["0.00", "1000.00"]
+        return [invoices[number]["remainder"] for number in ("A-1", "B-1")] != expected
 
 
 run_main(run_scenario, control=0)

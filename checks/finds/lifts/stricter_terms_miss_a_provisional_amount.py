@@ -1,6 +1,5 @@
-# Expected failure: bug 10906
-"""After a loop has cancelled an invoice provisionally, its supplier saves `--after-due-date`, or excludes the invoice as for a factor. The open invoice,
-which is due in 60 days, is still set off at the cut-off."""
+"""After a loop has cancelled an invoice provisionally, its supplier saves `--after-due-date`, or excludes the invoice as for a factor. No command
+undoes the loop, so the answer must name the amount that is set off at the cut-off all the same."""
 
 import datetime
 import time
@@ -32,7 +31,7 @@ def run_scenario(options):
         )
         if not options.control:
             post_invoices(network, pairs[1:]), wait_for_balances(network, pairs)
-        status, _ = run_cli(
+        status, answer = run_cli(
             supplier,
             *(("exclude", "f1", "A-1") if options.change == "exclude" else ("set-off", "f1", "--after-due-date")),
         )
@@ -41,12 +40,13 @@ def run_scenario(options):
         log_message(summarize_invoices(network, 0, 1))
         time.sleep(15), set_time_of_day(network, 60), time.sleep(5)
         view = network.get_trustline(0, 1)
-        print("expected: the change is refused, or the open invoice is not set off (L15, I10)")
+        print("expected: the invoice is set off exactly if the answer has said so (L15, I10)")
         print(
             f"got: exit status {status}, balance {view['balance']}, final set-offs {view['receivables']['set_off']},",
             summarize_invoices(network, 0, 1),
         )
-        return status == 0 and view["balance"] != "1000.00"
+        expected_amount = "1000.00" if "1000.00 of this debt is set off already" in answer else "0.00"
+        return status != 0 or view["receivables"]["set_off"] != expected_amount
 
 
 run_main(run_scenario, control=0, change="terms")

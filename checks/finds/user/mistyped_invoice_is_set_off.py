@@ -1,6 +1,5 @@
-# Expected failure: bug 10807
-"""With default settings, 2400.00 is typed for an invoice of 240.00 and is set off in seconds. Five minutes later the credit note is
-refused for the limit, and the provisional amount becomes final although the customer has raised its limit and the credit note is saved."""
+"""With default settings, 2400.00 is typed for an invoice of 240.00 and is set off in seconds. No command undoes that. The credit note must be
+saved without the customer's help, its answer must name the amount that is set off, and that credit must pay the next invoice."""
 
 import driver
 from user_support import Triangle, compare_amounts
@@ -13,17 +12,16 @@ def run_scenario(options):
         circle.issue_invoice("Bakery", "Farm", "B1", 2500, 0)
         circle.issue_invoice("Mill", "Bakery", "M1", 240 if options.control else 2400, 0)
         circle.wait_for_lifts()
-        arguments = ["credit-note", "Bakery", "C1", 2160, "--invoice", "M1", "--raise-limit"]
-        if not options.control and circle.run("Mill", *arguments).returncode:
-            circle.run("Bakery", "limit", "Mill", "--granted-limit", 2160, is_checked=True)
-            circle.run("Mill", *arguments, is_checked=True)
-        circle.wait_for_lifts()
+        if not options.control:
+            result = circle.run("Mill", "credit-note", "Bakery", "C1", 2160, "--invoice", "M1")
+            if result.returncode or "2160.00 of this debt is set off already" not in result.stdout:
+                return True
         circle.advance_to_morning(2)
         circle.wait_for_lifts()
-        circle.run("Bakery", "trustlines")
-        return compare_amounts(
-            "Set off of Bakery's receivable from Farm", 24000, circle.get_set_off_amount("Bakery", "Farm")
-        )
+        circle.run("Bakery", "clearing", "off", is_checked=True)
+        circle.issue_invoice("Mill", "Bakery", "M2", 840 if options.control else 3000, 2)
+        paid_cents, _ = circle.run_payments("Bakery", 60)
+        return compare_amounts("Transfer for M1 and M2", 84000, paid_cents)
 
 
 driver.run_main(run_scenario, control=0)

@@ -1,4 +1,3 @@
-# Expected failure: bug 10810
 """With the source books, an invoice that was mistyped as 48.00 is corrected to 480.00 in the next export. After a later export and the
 approval of the customer, which docs/import.md names as the conditions, the payment run still transfers only 48.00."""
 

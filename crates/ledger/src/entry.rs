@@ -82,7 +82,7 @@ pub enum Operation {
 pub const RULES_VERSION: u16 = 2;
 
 /// The versions of the log protocol that this release offers. See [`Operation::get_ledger_version`].
-pub const LEDGER_VERSIONS: RangeInclusive<u16> = 6..=11;
+pub const LEDGER_VERSIONS: RangeInclusive<u16> = 10..=11;
 
 impl Operation {
     /// Returns the first version of the log protocol that has this kind of operation. It is proposed and appended only

@@ -61,6 +61,12 @@ impl EntryRules {
     pub const VERSION_4: Self = Self::Version4 { is_set_off_deferred: false };
     /// The rules between two nodes of this release.
     pub const LATEST: Self = Self::Version11;
+
+    /// Returns the rules of new entries on a connection with `ledger_version`. A stored version may be below those
+    /// that this release offers.
+    pub fn from_version(ledger_version: u16) -> Self {
+        if ledger_version >= 11 { Self::Version11 } else { Self::Version10 }
+    }
 }
 
 /// An [`Origin`] with its [`EntryRules`]. The first two variants have the bytes that entries of version 3 have.

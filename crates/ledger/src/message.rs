@@ -35,7 +35,7 @@ pub enum LedgerMessage {
     Synced {
         /// The head.
         head: Head,
-        /// Unused. It keeps the encoding that release 0.4.0 expects.
+        /// Unused. It keeps the encoding that ledger version 10 has.
         is_follower_rolled_back: bool,
     },
     /// The follower asks the sequencer to append an entry.
@@ -54,7 +54,7 @@ pub enum LedgerMessage {
         /// The cause.
         rejection: Rejection,
     },
-    /// The debts that a sequencer of ledger version 6 must keep out of set-offs. It precedes [`LedgerMessage::Hello`].
+    /// Only ledger version 6 had this. It keeps the numbers of the later variants.
     WaitingHolds(Sides<bool>),
     /// The follower lacks entries that it had acknowledged, the last of which has this booking time. It precedes those
     /// entries.

@@ -148,6 +148,10 @@ impl Service {
             let view = node.get_trustline(link);
             let is_final =
                 Side::ALL.into_iter().all(|debtor| view.record.state.get_provisional_amount(debtor) == Amount::ZERO);
+            if !node.is_log_complete(link) {
+                // An old disk may lack a provisional amount, and the use of the number below.
+                return Ok(build_new_change(DocumentBody::Finalize).map(|document| (link, document)));
+            }
             // A repeat is the same document until the log grows.
             let number = format!("finalize {:.16}", view.record.state.head.hash.to_string());
             Ok((!is_final).then_some((link, Document { number, body: DocumentBody::Finalize })))

@@ -18,7 +18,7 @@ impl OpenItems {
         terms: SetOffTerms,
         read_stored: RowReader<'_>,
     ) -> Option<Item> {
-        let id = self.find_correction(creditor, id, read_stored).map_or(id, |invoice| invoice.id);
+        let id = self.find_correction(creditor, id.sequence, read_stored).map_or(id, |invoice| invoice.id);
         let queues = [Queue::Held, Queue::Free, Queue::Waiting, Queue::Closed];
         let keys = queues.into_iter().map(|build_queue| (build_queue(creditor), id.get_due_position()));
         let mut keys = keys.chain([(Queue::Immature(creditor), id.get_maturity_position(terms))]);

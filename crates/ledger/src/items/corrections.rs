@@ -1,12 +1,12 @@
 //! Corrected dates and totals of invoices. Entries and rows keep the first ones, so each lookup checks for a correction.
 
-use super::{Allocator, ItemId, OpenItems, Position, Queue, Row, RowReader, SavedInvoice};
+use super::{Allocator, OpenItems, Position, Queue, Row, RowReader, SavedInvoice};
 use crate::{Amount, Date, Side};
 
 impl OpenItems {
-    /// Returns the invoice `id` of `creditor` after its last correction, if it has had one.
-    pub fn find_correction(&self, creditor: Side, id: ItemId, read_stored: RowReader<'_>) -> Option<SavedInvoice> {
-        let key = (Queue::Corrected(creditor), Position::from_sequence(id.sequence));
+    /// Returns the invoice of `creditor` with `sequence` after its last correction, if it has had one.
+    pub fn find_correction(&self, creditor: Side, sequence: u64, read_stored: RowReader<'_>) -> Option<SavedInvoice> {
+        let key = (Queue::Corrected(creditor), Position::from_sequence(sequence));
         if let Row::Corrected(invoice) = self.changes.find_row(key, read_stored)? { Some(invoice) } else { None }
     }
 }
@@ -15,7 +15,7 @@ impl Allocator<'_> {
     /// Returns `invoice` of `creditor` with its current total and dates.
     pub fn get_corrected(&self, creditor: Side, invoice: SavedInvoice) -> SavedInvoice {
         let read_stored = |queue, from, limit| self.history.read_rows(queue, from, limit);
-        self.items.find_correction(creditor, invoice.id, &read_stored).unwrap_or(invoice)
+        self.items.find_correction(creditor, invoice.id.sequence, &read_stored).unwrap_or(invoice)
     }
 
     /// Gives `invoice` of `creditor` new dates, and at least `total`. What a higher total adds is clearable only once a

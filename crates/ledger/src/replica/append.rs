@@ -19,18 +19,6 @@ pub(super) fn build_note(number: String) -> Operation {
     Operation::Document(Document { number, body: DocumentBody::Amend(Vec::new()) })
 }
 
-/// Returns the rules of new entries on a connection with `ledger_version`.
-pub(super) fn select_rules(ledger_version: u16) -> EntryRules {
-    match ledger_version {
-        ..7 => DEFERRING_RULES,
-        7 => EntryRules::Version7,
-        8 => EntryRules::Version8,
-        9 => EntryRules::Version9,
-        10 => EntryRules::Version10,
-        11.. => EntryRules::Version11,
-    }
-}
-
 impl Replica {
     /// As the sequencer, moves a log of release 0.1.0 to the rules of version 2. The first entry of an empty log does that.
     pub(super) fn upgrade_log(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
@@ -88,6 +76,6 @@ impl Replica {
 
     /// Returns the rules of the next entry. From version 7 on, the first one of a version switches the log.
     pub(super) fn get_entry_rules(&self) -> EntryRules {
-        select_rules(self.record.ledger_version)
+        EntryRules::from_version(self.record.ledger_version)
     }
 }

@@ -289,7 +289,7 @@ impl Replica {
 
     /// Records the highest `version` of the log protocol that both ends offer on the current connection.
     pub fn set_ledger_version(&mut self, version: u16) -> Result<(), Violation> {
-        if !self.get_latest_state().accepts_rules(append::select_rules(version)) {
+        if !self.get_latest_state().accepts_rules(crate::EntryRules::from_version(version)) {
             return Err(Violation::OLDER_RELEASE.into());
         }
         self.precedence.has_version = true;
@@ -344,7 +344,6 @@ impl Replica {
                 self.peer_refusals = refusals.into();
                 Ok(())
             }
-            (Sequencer, _, LedgerMessage::WaitingHolds(_)) => Ok(()),
             (_, _, LedgerMessage::Precedence(precedence)) => {
                 (self.precedence.received, self.set_off_retry) = (precedence, None);
                 Ok(())

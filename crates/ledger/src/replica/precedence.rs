@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::outbox::PendingDocument;
 use super::restriction::Restriction;
 use super::{Phase, Replica};
-use crate::{Document, DocumentBody, Effects, HoldReason, LedgerEffect, LedgerMessage, Side, Sides};
+use crate::{Document, DocumentBody, Effects, HoldReason, LedgerEffect, LedgerMessage, Side};
 
 /// The first ledger version with [`LedgerMessage::HoldQueued`].
 const HOLD_REPORT_VERSION: u16 = 11;
@@ -92,7 +92,7 @@ impl Replica {
     /// Returns whether this end allows no new reservation and no `SetOff`. The node must then keep the trustline out of
     /// clearing, because loop detection does not know the cause.
     pub fn is_clearing_paused(&self) -> bool {
-        self.is_restored || self.is_set_off_paused || self.needs_peer_upgrade() || self.has_delayed_hold()
+        self.is_restored || self.is_set_off_paused || self.has_delayed_hold()
     }
 
     /// Returns the position of the first change of terms from `start` on that is queued, and can be sent.
@@ -144,10 +144,6 @@ impl Replica {
         if self.precedence.is_hello_delayed {
             return false;
         }
-        if self.precedence.has_version && self.needs_peer_upgrade() {
-            // A sequencer of 0.4.0 then defers every set-off, and refuses every reservation.
-            self.send_message(LedgerMessage::WaitingHolds(Sides([true; 2])), effects);
-        }
         self.report_precedence(effects);
         self.report_refusals(effects);
         self.send_hello(effects);
@@ -158,7 +154,7 @@ impl Replica {
     pub fn report_precedence(&mut self, effects: &mut dyn Effects) {
         if self.precedence.is_hello_delayed {
             self.send_precedence_and_hello(effects);
-        } else if self.phase != Phase::Disconnected && self.precedence.has_version && !self.needs_peer_upgrade() {
+        } else if self.phase != Phase::Disconnected && self.precedence.has_version {
             let precedence = self.build_precedence();
             if std::mem::replace(&mut self.precedence.sent, precedence) != precedence {
                 self.send_message(LedgerMessage::Precedence(precedence), effects);

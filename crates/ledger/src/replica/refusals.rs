@@ -17,8 +17,6 @@ use crate::{Digest, Document, DocumentBody, Effects, Entry, LedgerMessage, Opera
 const MAX_REFUSAL_COUNT: usize = 256;
 /// A window of proposals can be refused while the note for [`MAX_REFUSAL_COUNT`] is on its way.
 pub(crate) const MAX_REPORTED_REFUSALS: usize = MAX_REFUSAL_COUNT + 2 * WINDOW_ENTRIES;
-/// The first ledger version with [`LedgerMessage::RefusedProposals`].
-const REFUSAL_REPORT_VERSION: u16 = 8;
 
 /// A document of the follower that was refused or withdrawn after it had been proposed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,7 +48,7 @@ pub(super) fn find_refused_document<'a>(refusals: &[RefusedProposal], entry: &'a
 impl Replica {
     pub(super) fn report_refusals(&self, effects: &mut dyn Effects) {
         let refusals = Vec::from_iter(self.record.refused_proposals.iter().copied().take(MAX_REPORTED_REFUSALS));
-        if !refusals.is_empty() && self.record.ledger_version >= REFUSAL_REPORT_VERSION {
+        if !refusals.is_empty() {
             self.send_message(LedgerMessage::RefusedProposals(refusals), effects);
         }
     }

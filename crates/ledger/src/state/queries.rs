@@ -80,7 +80,17 @@ impl TrustlineState {
             return Amount::ZERO;
         }
         let amount = self.items.sum_clearable(debtor.get_opposite(), now.get_date());
-        (amount - self.get_lifted_claims(debtor)).max(Amount::ZERO)
+        (amount - self.get_lifted_claims(debtor) - self.get_reserved_credit(debtor)).max(Amount::ZERO)
+    }
+
+    /// Returns the credit of `debtor` that its locked reservations keep from paying invoices. An abort lets it pay them.
+    fn get_reserved_credit(&self, debtor: Side) -> Amount {
+        let creditor = debtor.get_opposite();
+        let credit = self.items.credit[creditor].get_amount();
+        if credit == Amount::ZERO || !self.has_version_11_rules() || self.items.get_source(creditor) != Source::Typed {
+            return Amount::ZERO;
+        }
+        credit.min(self.get_lifted_claims(creditor) - self.get_provisional_amount(creditor))
     }
 
     /// Splits the debt of `debtor` at `now` into the clearable amount and the causes of the rest.
@@ -175,7 +185,12 @@ impl TrustlineState {
     pub fn find_saved_invoice(&self, creditor: Side, number: &str, history: &mut dyn History) -> Option<SavedInvoice> {
         let invoice = find_invoice(history, creditor, number).ok()?.0;
         let read_stored = |queue, from, limit| history.read_rows(queue, from, limit);
-        self.items.find_correction(creditor, invoice.id, &read_stored).or(Some(invoice))
+        self.find_correction(creditor, invoice.id.sequence, &read_stored).or(Some(invoice))
+    }
+
+    /// Returns the invoice of `creditor` with `sequence` after its last correction, if it has had one.
+    pub fn find_correction(&self, creditor: Side, sequence: u64, read_stored: RowReader<'_>) -> Option<SavedInvoice> {
+        self.items.find_correction(creditor, sequence, read_stored)
     }
 
     /// Returns by how much the provisional amount and the locked reservations of the debt of `debtor` exceed its clearable

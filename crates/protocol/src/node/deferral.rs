@@ -11,8 +11,6 @@ use crate::ledger::{Reserve, SignedHead, Urgency};
 use crate::wire::LedgerMessage;
 use crate::{Amount, LinkId, Time};
 
-/// The first ledger version whose sequencer takes a signal ahead of the acknowledgement of its reservation.
-const DEFERRAL_VERSION: u16 = 9;
 /// A `settle` entry waits for at most this part of the time that its lift took until the verdict. So only a slow network,
 /// which gains most, waits long.
 const DURATION_DIVISOR: u32 = 2;
@@ -29,9 +27,7 @@ impl Node {
     /// Returns whether nothing waits for the reservations on `link`. A hold, a shutdown or a drain takes it out of clearing.
     fn allows_deferral(&self, link: LinkId) -> bool {
         let state = &self.links[link.get_index()];
-        state.clearing.epoch.is_some()
-            && state.replica.record.ledger_version >= DEFERRAL_VERSION
-            && !state.replica.has_waiting_entry()
+        state.clearing.epoch.is_some() && !state.replica.has_waiting_entry()
     }
 
     /// Returns whether the end of a commit of `amount` on `link` may wait for the next lift. That of most of the plan does

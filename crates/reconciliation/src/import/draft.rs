@@ -4,12 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::civil::Date;
 use sinbrook_formats::import::{FileSide, ImportState};
-use sinbrook_formats::numbers::hash_text;
 use sinbrook_protocol::identity::Authenticator;
 use sinbrook_protocol::ledger::{
     AccountSummary, Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, Entry, EntryRules, History,
-    HoldReason, Item, ItemEvent, ItemList, Operation, Origin, Position, Queue, RULES_VERSION, Rejection, Row, RowTable,
-    Side, TrustlineState,
+    Item, ItemEvent, ItemList, Operation, Origin, Position, Queue, RULES_VERSION, Rejection, Row, RowTable,
+    SavedInvoice, Side, TrustlineState,
 };
 use sinbrook_protocol::{Amount, Time};
 use sinbrook_reports::ReportError;
@@ -88,13 +87,13 @@ impl AccountLog for DraftHistory<'_> {
     }
 }
 
-/// One trustline as it will be after the documents so far, by the rules of ledger version 7.
+/// One trustline as it will be after the documents so far, by the rules of its ledger version.
 pub(crate) struct AccountDraft<'a> {
     pub account: &'a AccountView,
     pub state: TrustlineState,
     history: DraftHistory<'a>,
     now: Time,
-    /// The planned documents, in the form that the peer's ledger version takes.
+    /// The planned documents.
     pub documents: Vec<Document>,
     pub new_invoice_count: usize,
     /// Why required documents are not planned. The account then gets no attestation.
@@ -117,12 +116,9 @@ impl<'a> AccountDraft<'a> {
         draft
     }
 
-    /// Applies the outbox. The documents that an older peer takes pass those that wait for its upgrade.
+    /// Applies the outbox.
     pub fn apply_queued_documents(&mut self) {
-        let account = self.account;
-        let (sendable, suspended): (Vec<_>, Vec<_>) = (account.queued_documents.iter())
-            .partition(|document| document.body.get_ledger_version() <= account.ledger_version);
-        let mut documents = [sendable, suspended].concat();
+        let mut documents = self.account.queued_documents.clone();
         // A statement overwrites the earlier ones of its list, which would only use up today's quota of scanned rows.
         let mut stated_lists = BTreeSet::new();
         documents.reverse();
@@ -136,11 +132,6 @@ impl<'a> AccountDraft<'a> {
             self.apply_document(document.clone()).ok();
         }
         self.history.adjusted_count = 0;
-    }
-
-    /// Returns whether the peer takes the documents of ledger version 7.
-    pub fn has_statements(&self) -> bool {
-        self.account.ledger_version >= 7
     }
 
     pub fn get_creditor(&self, side: FileSide) -> Side {
@@ -193,6 +184,12 @@ impl<'a> AccountDraft<'a> {
         self.find_invoice(creditor, number).filter(|item| item.remainder > Amount::ZERO)
     }
 
+    /// Returns this firm's invoice with `sequence` after its last correction, if it has had one.
+    pub fn find_correction(&self, sequence: u64) -> Option<SavedInvoice> {
+        let read_stored = |queue, from, limit| self.history.read_rows(queue, from, limit);
+        self.state.find_correction(self.account.side, sequence, &read_stored)
+    }
+
     /// Returns the number and the sequence number of each document of `issuer` and `kind`, in the order of the log.
     pub fn list_numbers(&self, issuer: Side, kind: DocumentKind) -> Vec<(String, u64)> {
         self.list_prefixed_numbers(issuer, kind, "")
@@ -241,11 +238,7 @@ impl<'a> AccountDraft<'a> {
         }
         let index = self.documents.len();
         self.new_invoice_count += usize::from(document.get_kind() == DocumentKind::Invoice);
-        if self.has_statements() {
-            self.documents.push(document);
-        } else {
-            self.add_old_peer_documents(convert_for_old_peer(document, self.account.side));
-        }
+        self.documents.push(document);
         Ok(index)
     }
 
@@ -266,37 +259,18 @@ impl<'a> AccountDraft<'a> {
     /// document is rejected.
     pub fn post_day(&mut self, day: Date) {
         let mut account = Account::new(self.account, &self.state, &mut self.history);
-        let questions = if self.account.ledger_version >= 7 { account.plan_unbooked_credits(day) } else { Vec::new() };
+        let questions = account.plan_unbooked_credits(day);
         questions.into_iter().for_each(|question| self.require_document(question));
         if self.rejections.is_empty() {
             self.require_document(build_posted_through(day, None));
         }
     }
 
-    /// Holds the open invoice `saved` like a new one if the peer is older, because a kill may have separated the two.
-    pub(super) fn hold_for_old_peer(&mut self, saved: &SavedDocument) {
-        if !self.has_statements() {
-            let invoices = std::slice::from_ref(&saved.number);
-            self.add_old_peer_documents(build_hold(&saved.number, saved.amount, invoices, false));
-        }
-    }
-
-    fn add_old_peer_documents(&mut self, documents: impl IntoIterator<Item = Document>) {
-        let documents: Vec<_> = documents.into_iter().filter(|document| self.is_issuable(document)).collect();
-        self.documents.extend(documents);
-    }
-
-    /// Returns whether the log lacks the hold `document` and has debt for it to cover, or `document` is no hold.
-    fn is_issuable(&mut self, document: &Document) -> bool {
-        let side = self.account.side;
-        document.get_kind() != DocumentKind::Hold
-            || (self.find_document(side, DocumentKind::Hold, &document.number).is_none()
-                && self.state.get_claims(side) > Amount::ZERO)
-    }
-
     /// Applies `document` without planning it.
     pub fn apply_document(&mut self, document: Document) -> Result<(), Rejection> {
-        self.apply_operation(self.account.side, EntryRules::LATEST, Operation::Document(document))
+        let rules = Some(EntryRules::from_version(self.account.ledger_version))
+            .filter(|rules| self.state.accepts_rules(*rules));
+        self.apply_operation(self.account.side, rules.unwrap_or(EntryRules::LATEST), Operation::Document(document))
     }
 
     fn apply_operation(&mut self, author: Side, rules: EntryRules, operation: Operation) -> Result<(), Rejection> {
@@ -323,33 +297,4 @@ impl<'a> AccountDraft<'a> {
         }
         Ok(())
     }
-}
-
-fn build_hold(subject: &str, amount: Amount, invoices: &[String], is_excluded: bool) -> Option<Document> {
-    let (prefix, reason) =
-        if is_excluded { ("excluded", HoldReason::Receivable) } else { ("unconfirmed", HoldReason::Unreconciled) };
-    let number = format!("{prefix} {}", hash_text(subject));
-    Some(Document { number, body: DocumentBody::Hold { amount, reason, invoices: invoices.into() } })
-}
-
-/// Returns what stands for `document` of `issuer` with a peer before ledger version 7.
-///
-/// Nothing is set off until that peer upgrades. An unreconciled hold then lasts until the source has covered it, as an
-/// unconfirmed invoice, a cap or a pending credit would. The source waits in the outbox, where it precedes any set-off.
-fn convert_for_old_peer(document: Document, issuer: Side) -> impl Iterator<Item = Document> {
-    let (number, names) = (&document.number, document.get_named_invoices());
-    let documents = match &document.body {
-        _ if document.get_creditor(issuer).is_some_and(|creditor| creditor != issuer) => [None, None],
-        &DocumentBody::ImportedInvoice { amount, issue_date, due_date, exclusion, .. } => {
-            let body = DocumentBody::Invoice { amount, issue_date: Some(issue_date), due_date };
-            let hold = build_hold(number, amount, std::slice::from_ref(number), exclusion.is_some());
-            [Some(Document { number: number.clone(), body }), hold]
-        }
-        DocumentBody::Cap { invoice, .. } => [build_hold(invoice, Amount::MAX, names, false), None],
-        DocumentBody::Exclude { invoice, .. } => [build_hold(invoice, Amount::MAX, names, true), None],
-        DocumentBody::PendingCredit(credit) => [build_hold(number, credit.amount, &[], false), None],
-        DocumentBody::Source { .. } => [Some(document), None],
-        body => [(body.get_ledger_version() < 7).then_some(document), None],
-    };
-    documents.into_iter().flatten()
 }

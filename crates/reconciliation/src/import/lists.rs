@@ -364,8 +364,8 @@ impl<'a> AccountRows<'a> {
         let is_repeat = open < stated_amount && !is_void && self.repeats_cap(draft, saved, open);
         let is_held = open < stated_amount
             && (!is_repeat || invoice.as_ref().is_some_and(|item| item.get_limits().cap.is_some()));
-        if invoice.is_some() && !is_held && self.side == FileSide::Receivables && self.source == Source::Typed {
-            draft.hold_for_old_peer(saved);
+        if invoice.is_some() && self.side == FileSide::Receivables {
+            self.planner.plan_correction(draft, item, saved, false);
         }
         match &item.status {
             ItemStatus::Closed(Closure::Corrected, _) if is_held => self.replace_invoice(draft, saved),

@@ -7,6 +7,7 @@
 mod closed;
 mod collection;
 mod concerns;
+mod corrections;
 mod counterparties;
 mod documents;
 mod draft;
@@ -300,7 +301,7 @@ impl<'a> Planner<'a> {
             if side == FileSide::Receivables && !rows.is_empty() {
                 plan.summary.concerns.extend(self.check_side(draft, &rows));
             }
-            if side == FileSide::Receivables && !(rows.is_empty() && draft.has_statements()) {
+            if side == FileSide::Receivables && !rows.is_empty() {
                 self.plan_source(draft);
             }
             if self.is_statement(side) {

@@ -12,6 +12,7 @@ pub(super) struct SavedDocument {
     pub sequence: u64,
     pub amount: Amount,
     pub issue_date: Option<Date>,
+    pub due_date: Option<Date>,
     pub booking_date: Date,
     /// It was posted at its open amount, from a complete export.
     pub is_listed: bool,
@@ -25,6 +26,7 @@ impl From<DocumentRecord> for SavedDocument {
             sequence,
             amount: document.get_amount().unwrap_or_default(),
             issue_date: document.get_date().map(to_civil_date),
+            due_date: document.get_invoice().and_then(|invoice| invoice.due_date).map(to_civil_date),
             booking_date: to_civil_date(booked_at.get_date()),
             is_listed: matches!(document.body, DocumentBody::ImportedInvoice { is_listed: true, .. }),
             exclusion: if let DocumentBody::ImportedInvoice { exclusion, .. } = document.body {

@@ -6,9 +6,7 @@ use sinbrook_formats::calendar::{to_civil_date, to_protocol_date};
 use sinbrook_formats::import::item::ItemStatus;
 use sinbrook_formats::import::{FileSide, ImportError, ImportItem, ItemKind, ParsedFile};
 use sinbrook_protocol::ledger::encoding::encode;
-use sinbrook_protocol::ledger::{
-    Document, DocumentBody, DocumentKind, Rejection, Statement, StatementHeader, StatementRow,
-};
+use sinbrook_protocol::ledger::{DocumentKind, Rejection, Statement, StatementHeader, StatementRow};
 use sinbrook_protocol::{Amount, Digest};
 
 use super::counterparties::LinkResult;
@@ -140,9 +138,6 @@ impl Planner<'_> {
         }
         let decrease = old_balance - draft.get_balance();
         plan.summary.concerns.extend(self.check_manual_netting(draft, header, decrease));
-        if !draft.has_statements() && has_items {
-            self.plan_old_peer_payment(draft, header, decrease, plan);
-        }
         Ok(has_items.then_some(stated_amount))
     }
 
@@ -172,7 +167,7 @@ impl Planner<'_> {
         for part in parts {
             match draft.add_document(part.clone()) {
                 // An old disk may lack the attested set-offs, which the log has by the time that the statement is sent.
-                Err(_) if !draft.account.has_caught_up && draft.has_statements() => draft.documents.push(part),
+                Err(_) if !draft.account.has_caught_up => draft.documents.push(part),
                 result => drop(result?),
             }
         }
@@ -201,32 +196,6 @@ impl Planner<'_> {
             )
         })
     }
-
-    /// Books the `decrease` of the balance as a payment, because the peer takes no statement.
-    fn plan_old_peer_payment(
-        &self,
-        draft: &mut AccountDraft,
-        header: StatementHeader,
-        decrease: Amount,
-        plan: &mut ImportPlan,
-    ) {
-        let account = draft.account;
-        // Unlike a statement, a payment is a difference from the log, so that must be the current one.
-        let is_booked = decrease > Amount::ZERO && account.has_caught_up;
-        if is_booked {
-            let value_date = Some(header.posted_through);
-            let body =
-                DocumentBody::Transfer { amount: decrease, invoices: Vec::new(), announcement: None, value_date };
-            draft.documents.push(Document { number: self.format_unique_number("statement"), body });
-        }
-        let effect = match decrease {
-            _ if is_booked => format!("the decrease of {decrease} is booked as one payment"),
-            Amount::ZERO => "it gets only the new invoices".into(),
-            _ => format!("the change of {} is not booked; import again once it has connected or upgraded", -decrease),
-        };
-        plan.warnings
-            .push(format!("{:?} runs an older release, so nothing is set off and {effect}", account.peer_name));
-    }
 }
 
 impl AccountRows<'_> {
@@ -248,6 +217,9 @@ impl AccountRows<'_> {
         }
         let (number, saved, result) = match (self.numbers.identify_item(draft, item), closing_reason) {
             (Ok(DocumentMatch::Known(saved)), _) => {
+                if self.side == FileSide::Receivables {
+                    self.planner.plan_correction(draft, item, &saved, true);
+                }
                 let cause = self.find_unpayable_cause(draft, item);
                 items.unpayable_numbers.extend(cause.as_ref().map(|_| saved.number.clone()));
                 let message = cause.or_else(|| self.plan_exclusion(draft, row, &saved));

@@ -747,9 +747,6 @@ impl AccountPlanner<'_, '_> {
                     let day = if origin == CreditOrigin::OwnDebit { day.add_days(MAX_TRANSFER_DAYS) } else { day };
                     DocumentBody::PendingCredit(PendingCredit { amount, day, invoices, origin, text: Some(text) })
                 }
-                None if self.account.view.ledger_version < 7 => {
-                    DocumentBody::Transfer { amount, invoices, announcement, value_date: Some(day) }
-                }
                 None => DocumentBody::BankPayment { amount, invoices, announcement, value_date: day },
             };
             self.add_document(Document { number, body }, Some(row.item_index));

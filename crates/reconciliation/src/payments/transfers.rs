@@ -73,9 +73,6 @@ pub struct Transfer {
     /// Its content in the log.
     #[serde(skip)]
     pub credit: PendingCredit,
-    /// The version that both ends of its trustline support.
-    #[serde(skip)]
-    ledger_version: u16,
     /// The number of saved and queued documents of its trustline.
     #[serde(skip)]
     pub(super) document_count: u64,
@@ -150,7 +147,6 @@ impl Transfer {
             resolutions: recording.into_iter().chain([Resolution::Dismiss]).collect(),
             message: message.into(),
             credit: credit.clone(),
-            ledger_version: view.ledger_version,
             document_count: view.state.head.entry_count + view.queued_documents.len() as u64,
             recording_trustline: None,
             unrecorded_amount: None,
@@ -249,7 +245,7 @@ impl Transfer {
         Document { number: self.number.clone(), body: DocumentBody::Dismissal }
     }
 
-    /// Returns the invoice that restores the debt of this debit, or `amount` of it, and for an older peer its exclusion.
+    /// Returns the invoice that restores the debt of this debit, or `amount` of it.
     ///
     /// It is excluded from set-offs until the owner releases it. No file has its number, so a later cancellation, dispute
     /// or exclusion of the original invoice would not apply to it.
@@ -257,15 +253,9 @@ impl Transfer {
         self.check_resolution(Resolution::Returned)?;
         let (amount, issue_date) = (self.choose_amount(amount)?, to_protocol_date(self.value_date));
         let (due_date, exclusion) = (None, Some(Exclusion::Other));
-        let body = match self.ledger_version {
-            ..7 => DocumentBody::Invoice { amount, issue_date: Some(issue_date), due_date },
-            _ => {
-                DocumentBody::ImportedInvoice { amount, issue_date, due_date, is_listed: false, open: None, exclusion }
-            }
-        };
-        let invoice = Document { number: self.number.clone(), body };
-        let exclusion = exclude_return(&invoice);
-        Ok([invoice].into_iter().chain(exclusion).collect())
+        let body =
+            DocumentBody::ImportedInvoice { amount, issue_date, due_date, is_listed: false, open: None, exclusion };
+        Ok(vec![Document { number: self.number.clone(), body }])
     }
 
     pub(super) fn check_resolution(&self, resolution: Resolution) -> Result<(), PaymentError> {

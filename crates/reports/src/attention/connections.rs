@@ -6,7 +6,6 @@ use std::time::Duration;
 use jiff::SignedDuration;
 use sinbrook_formats::calendar::to_timestamp;
 use sinbrook_protocol::Time;
-use sinbrook_protocol::ledger::SET_OFF_VERSION;
 
 use super::{AttentionItem, AttentionKind, Collector, DUPLICATE_MAX_AGE};
 use crate::{LinkStatus, PeerOutage, Trustline};
@@ -70,20 +69,14 @@ impl Collector<'_> {
     }
 
     pub(super) fn add_other_version(&mut self, trustline: &Trustline, status: &LinkStatus) {
-        let (name, record) = (trustline.get_peer_label(), &trustline.record);
-        let message = if record.ledger_version < SET_OFF_VERSION && record.state.is_open() && status.has_caught_up {
-            format!(
-                "The node of {name} has an earlier release. Invoices and payments continue, but nothing is set off on \
-                 this trustline until that firm upgrades."
-            )
-        } else if status.has_other_version {
-            format!(
-                "The node of {name} has another version of loop detection, so no new set-off around a loop uses this \
-                 trustline. Invoices continue. The older of the two nodes must be upgraded."
-            )
-        } else {
+        if !status.has_other_version {
             return;
-        };
+        }
+        let message = format!(
+            "The node of {} has another version of loop detection, so no new set-off around a loop uses this trustline. \
+             Invoices continue. The older of the two nodes must be upgraded.",
+            trustline.get_peer_label()
+        );
         self.add_item(
             trustline.link.0.into(),
             AttentionItem::new(AttentionKind::OtherVersion, trustline, None, message),

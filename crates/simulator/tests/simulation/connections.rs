@@ -36,11 +36,11 @@ fn has_other_version(simulation: &Simulation, firm: u32) -> bool {
 #[test]
 fn only_a_ledger_version_mismatch_stops_invoices() {
     for (versions, expected_reply, expected_debt) in [
-        (Versions { ledger: 1..=9, lift: 1..=9, discovery: 1..=9 }, SAVED, Amount::ZERO),
+        (Versions { ledger: 1..=10, lift: 1..=9, discovery: 1..=9 }, SAVED, Amount::ZERO),
         (Versions { discovery: 2..=2, ..Versions::SUPPORTED }, SAVED, DEBT),
         (Versions { discovery: 9..=9, ..Versions::SUPPORTED }, SAVED, DEBT),
         (Versions { lift: 9..=9, ..Versions::SUPPORTED }, SAVED, DEBT),
-        (Versions { ledger: 2..=3, ..Versions::SUPPORTED }, QUEUED, DEBT),
+        (Versions { ledger: 2..=9, ..Versions::SUPPORTED }, QUEUED, DEBT),
         (Versions { ledger: 99..=99, ..Versions::SUPPORTED }, QUEUED, DEBT),
     ] {
         let mut simulation = run_loop(move |message| {
@@ -60,7 +60,7 @@ fn only_a_ledger_version_mismatch_stops_invoices() {
 
 #[test]
 fn both_ends_store_the_highest_common_ledger_version() {
-    for (ledger, expected_version) in [(2..=6, 6), (2..=7, 7), (2..=8, 8), (2..=9, 9), (2..=10, 10), (2..=99, 11)] {
+    for (ledger, expected_version) in [(2..=10, 10), (2..=99, 11)] {
         let mut simulation = run_loop(move |message| {
             if let Message::Hello(versions) = message {
                 versions.ledger.clone_from(&ledger);
@@ -262,7 +262,7 @@ fn peer_that_returns_to_an_earlier_release_gets_no_entry_that_it_cannot_decode()
         let lower_version = |_, _: Direction, _, frame: &mut Frame| {
             for message in &mut frame.messages {
                 if let Message::Hello(versions) = message {
-                    versions.ledger = 2..=6;
+                    versions.ledger = 6..=10;
                 }
             }
         };

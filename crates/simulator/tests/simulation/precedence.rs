@@ -9,7 +9,7 @@ use sinbrook_protocol::wire::{Frame, LedgerMessage, Message};
 use sinbrook_simulator::simulator::{CrashKind, FaultKind, Options, Simulation, build_invoice};
 
 use crate::holds::stop_corrections;
-use crate::support::{DEBT, HOUR, LIMIT, MINUTE, QUEUED, Ring, SAVED, SECOND, SimulationExt, build_pair};
+use crate::support::{DEBT, HOUR, LIMIT, MINUTE, QUEUED, Ring, SAVED, SECOND, SimulationExt, add_loop, build_pair};
 
 const REASONS: [HoldReason; 4] =
     [HoldReason::Dispute, HoldReason::Payment, HoldReason::Receivable, HoldReason::Unreconciled];
@@ -56,6 +56,31 @@ fn queued_hold_is_saved_in_full_although_an_opposite_invoice_was_queued_first() 
             assert_eq!(get_state(&simulation, pair), (Amount(7_000), false), "{side:?} {reason:?}");
         }
     }
+}
+
+#[test]
+fn announcement_and_finalization_follow_a_queued_hold_of_the_peer() {
+    let announcement = DocumentBody::Hold { amount: Amount(1), reason: HoldReason::Payment, invoices: vec![] };
+    let cases = (0..4).flat_map(|seed| [(seed, announcement.clone()), (seed, DocumentBody::Finalize)]);
+    let mut sides = Vec::new();
+    for (seed, body) in cases {
+        let mut simulation =
+            Simulation::new(3, Options { seed, repeats_queued_documents: false, ..Options::default() });
+        add_loop(&mut simulation, &[0, 1, 2]);
+        simulation.switch_clearing(true);
+        simulation.run_for(5 * MINUTE);
+        assert_eq!(simulation.post_document(0, 1, build_invoice("B", DEBT + Amount(1))), SAVED);
+        simulation.start_fault(FaultKind::CutLink(0, 1), 5 * MINUTE);
+        simulation.run_for(3 * MINUTE);
+        assert_eq!(simulation.post_document(1, 0, Document { number: "P".into(), body }), QUEUED);
+        queue_hold(&mut simulation, [0, 1], HoldReason::Receivable, "loop", DEBT);
+        simulation.run_for(10 * MINUTE);
+        let view = simulation.get_view(1, 0);
+        sides.push(view.side);
+        assert_eq!((view.pending_count, view.record.state.get_provisional_amount(view.side)), (0, Amount::ZERO));
+        assert!([0, 1].iter().all(|&firm| simulation.get_disk(firm).get_refusals().is_empty()), "seed {seed}");
+    }
+    assert!(Side::ALL.iter().all(|side| sides.contains(side)));
 }
 
 #[test]

@@ -70,6 +70,39 @@ fn delay_lasts_its_hours_after_a_clock_is_corrected() {
 }
 
 #[test]
+fn delay_counts_from_when_both_ends_have_the_invoice() {
+    let (mut simulation, pair @ [sequencer, follower]) = build_delayed_pair(Side::Sequencer, 0);
+    assert_eq!(simulation.post_document(follower, sequencer, build_invoice("X", DEBT)), SAVED);
+    simulation.start_fault(FaultKind::CutLink(sequencer, follower), 3 * DAY);
+    simulation.run_for(SECOND);
+    simulation.post_document(sequencer, follower, build_invoice("A", DEBT));
+    simulation.run_for(3 * DAY + 47 * HOUR);
+    assert_eq!(sum_open_claims(&simulation, pair), DEBT);
+    simulation.run_for(2 * HOUR);
+    assert!(!has_open_claims(&simulation, pair));
+}
+
+#[test]
+fn window_closes_by_the_later_clock() {
+    for side in Side::ALL {
+        let (mut simulation, debtor, creditor) = build_pair(side);
+        let today = simulation.get_time().get_date();
+        let (issue_date, due_date, open, exclusion) = (today.add_days(-5), Some(today.add_days(9)), None, None);
+        let invoice =
+            DocumentBody::ImportedInvoice { amount: DEBT, issue_date, due_date, is_listed: false, open, exclusion };
+        for body in [invoice, DocumentBody::PostedThrough { day: today.add_days(-1), first_day: None }] {
+            assert_eq!(simulation.post_document(creditor, debtor, Document { number: "A".into(), body }), SAVED);
+        }
+        simulation.start_fault(FaultKind::ClockStep(debtor, -100 * DAY.as_micros() as i64), SECOND);
+        simulation.start_fault(FaultKind::Crash(debtor, CrashKind::PowerLoss), 14 * DAY);
+        simulation.run_for(14 * DAY + HOUR);
+        assert_eq!(simulation.post_document(debtor, creditor, build_invoice("X", DEBT)), SAVED);
+        simulation.run_for(HOUR);
+        assert_eq!(sum_open_claims(&simulation, [debtor, creditor]), DEBT, "{side:?}");
+    }
+}
+
+#[test]
 fn clock_that_stays_slow_stops_no_set_off_in_steady_trade() {
     for side in Side::ALL {
         let (mut simulation, pair) = build_delayed_pair(side, -5);

@@ -173,7 +173,7 @@ impl MemoryBackend {
                 peer_name,
                 account_code,
                 has_caught_up: true,
-                ledger_version: 7,
+                ledger_version: 11,
                 state,
                 queued_documents,
             }

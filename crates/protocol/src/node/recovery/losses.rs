@@ -17,8 +17,6 @@ pub(super) const LOST_PREFIX: &str = "local/lost/";
 pub(super) const LOSS_REPORT_DURATION: Duration = Duration::from_hours(30 * 24);
 /// A loss that is found after a trustline has caught up counts for this long, so that the peer can find its own.
 const LATE_LOSS_DURATION: Duration = Duration::from_hours(3 * 24);
-/// The first ledger version with [`RecoveryMessage::LostEntries`].
-const LOSS_REPORT_VERSION: u16 = 9;
 
 impl Node {
     /// Takes the news that the disk of this run was old, for the trustlines that have caught up since the start.
@@ -93,9 +91,7 @@ impl Node {
     }
 
     fn send_report(&mut self, link: LinkId) {
-        let has_version = self.links[link.get_index()].replica.record.ledger_version >= LOSS_REPORT_VERSION;
-        let report =
-            self.recovery.lost_counts.get(&link).filter(|_| has_version && self.recovery.sessions.contains_key(&link));
+        let report = self.recovery.lost_counts.get(&link).filter(|_| self.recovery.sessions.contains_key(&link));
         if let Some(&(_, reported_at)) = report {
             self.send_message(link, Message::Recovery(RecoveryMessage::LostEntries(reported_at)));
         }

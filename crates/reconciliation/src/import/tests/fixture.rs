@@ -33,8 +33,6 @@ pub struct Log {
     pub account_code: Option<String>,
     /// The documents that wait while the peer is offline.
     pub outbox: Option<Vec<Document>>,
-    /// The documents that wait for the peer's upgrade. Later ones pass them.
-    pub suspended_documents: Vec<Document>,
 }
 
 #[derive(Clone)]
@@ -64,14 +62,7 @@ impl Mill {
         let [own_key, keys @ ..] = [0, 1, 2].map(|seed| Identity::from_seed([seed; 32]).get_public_key());
         let build_log = |key| {
             let id = TrustlineId::from_keys(own_key, key);
-            Log {
-                id,
-                entries: MemoryLog::new(id),
-                ledger_version: 7,
-                account_code: None,
-                outbox: None,
-                suspended_documents: Vec::new(),
-            }
+            Log { id, entries: MemoryLog::new(id), ledger_version: 11, account_code: None, outbox: None }
         };
         let (bank_from, bank_posted_through, booked_sequences) = Default::default();
         let firm = FirmView {
@@ -163,7 +154,7 @@ impl Mill {
             has_caught_up: true,
             ledger_version: log.ledger_version,
             state: log.entries.replay.state.clone(),
-            queued_documents: log.suspended_documents.iter().chain(log.outbox.iter().flatten()).cloned().collect(),
+            queued_documents: log.outbox.iter().flatten().cloned().collect(),
         };
         let context = ImportContext {
             firm: self.firm.clone(),
@@ -185,11 +176,8 @@ impl Mill {
     /// Queues or saves the planned `document`, which the ledger must accept.
     pub fn submit_document(&mut self, link: LinkId, document: Document) {
         let log = &mut self.logs.get_mut()[link.get_index()];
+        assert!(document.body.get_ledger_version() <= log.ledger_version, "the peer cannot read {document:?}");
         match &mut log.outbox {
-            _ if document.body.get_ledger_version() > log.ledger_version => {
-                assert!(matches!(document.body, DocumentBody::Source { .. }), "the peer cannot read {document:?}");
-                log.suspended_documents.push(document);
-            }
             Some(outbox) => outbox.push(document),
             None => self.issue_document(link.get_index(), OWN_SIDE, &document.number, document.body).unwrap(),
         }

@@ -88,8 +88,6 @@ fn run_import(mill: &mut Mill, files: &[String], query: &str, checks_prefixes: b
         Err(error) => return error.to_string(),
     };
     let read_all = |mill: &mut Mill| [0, 1].map(|index| mill.read_amounts(index, PEER_SIDE));
-    // Nothing is set off with an older peer, whatever its log calls clearable.
-    let checks_prefixes = checks_prefixes && mill.logs.get_mut()[0].ledger_version >= 7;
     let (old_amounts, mut killed_mills) = (read_all(mill), Vec::new());
     (mill.firm.source, mill.has_chosen_source) =
         (plan.summary.source, mill.has_chosen_source || plan.summary.source != Source::Typed);
@@ -195,11 +193,7 @@ fn run_step(mill: &mut Mill, step: &str, last_result: &mut String) {
         ["set-off", _] => mill.set_off(parse_units(1)),
         ["windows"] => mill.set_payment_runs(false),
         ["book-set-offs"] => mill.book_set_offs(),
-        ["version", _] => {
-            mill.logs.get_mut()[0].ledger_version = parse_units(1) as u16;
-            let documents = std::mem::take(&mut mill.logs.get_mut()[0].suspended_documents);
-            documents.into_iter().for_each(|document| mill.submit_document(LinkId(0), document));
-        }
+        ["version", _] => mill.logs.get_mut()[0].ledger_version = parse_units(1) as u16,
         ["set-offs", state] => issue(OWN_SIDE, step, DocumentBody::Amend(vec![Setting::SetOffEnabled(state == "on")])),
         ["offline"] => mill.logs.get_mut()[0].outbox = Some(Vec::new()),
         ["online"] => mill.logs.get_mut()[0]

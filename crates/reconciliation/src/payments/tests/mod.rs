@@ -35,7 +35,6 @@ struct Mill {
     /// The number of documents after which the next import is killed.
     document_limit: Option<usize>,
     /// The version for which the planners write. The log takes every document, as after the peer's upgrade.
-    ledger_version: u16,
     /// The rules of new entries.
     rules: EntryRules,
     unassigned_credits: BTreeMap<String, UnassignedCredit>,
@@ -63,7 +62,7 @@ impl Mill {
         let logs = [1, 2].map(|id| MemoryLog::new(TrustlineId([id; 16])));
         let logs = RefCell::new(logs.into());
         let peer_names = PEER_NAMES.map(String::from);
-        let mill = Self { firm, logs, document_limit: None, ledger_version: 7, rules, unassigned_credits, peer_names };
+        let mill = Self { firm, logs, document_limit: None, rules, unassigned_credits, peer_names };
         for (index, side) in [0, 1].into_iter().flat_map(|index| Side::ALL.map(|side| (index, side))) {
             let profile = Profile { name: "Firm".into(), currency: "EUR".into(), ..Profile::default() };
             let body = DocumentBody::build_opening(profile, build_terms(None));
@@ -100,7 +99,7 @@ impl Mill {
             peer_name: self.peer_names[usize::from(index)].clone(),
             account_code: None,
             has_caught_up: true,
-            ledger_version: self.ledger_version,
+            ledger_version: 11,
             state: log.replay.state.clone(),
             queued_documents: Vec::new(),
         };
@@ -220,10 +219,6 @@ impl Mill {
             }
             ["kill-after", count] => {
                 self.document_limit = count.parse().ok();
-                return Ok(());
-            }
-            ["version", version] => {
-                self.ledger_version = version.parse().unwrap();
                 return Ok(());
             }
             ["convert-returns"] => {

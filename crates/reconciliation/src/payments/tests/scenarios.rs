@@ -246,8 +246,6 @@ fn void_invoice_takes_its_returned_payment_out_of_set_offs() {
                   import 12: 8,Landlord,-5,Rent; cap INV-1042 0";
     let released = script.replace("cap INV-1042 0", "release-return");
     assert_scenarios(BANK, &[("bug 5102", script, "1300/1000"), ("released by the owner", &released, "1300/1300")]);
-    let old_peer = script.replace("returned", "version 6; returned; version 7");
-    assert_scenarios(BANK, &[("6102: older peer", &old_peer, "1300/1000")]);
     let upgrade = "invoice return_2027-01-07_50.00_0123456789abcdef 50; invoice return_5 5; convert-returns";
     let released = format!("{upgrade}; release-return; convert-returns");
     assert_scenarios(TYPED, &[("6102: earlier release", upgrade, "1355/1305"), ("released", &released, "1355/1355")]);
