@@ -2,7 +2,8 @@
 
 - **Status:** open. It is the remainder of [7751](7751.md).
 - **Found by:** a second reading (by a model).
-- **Symptom:** A firm restarts with a queued change of terms or statement, while two of its three holders are off. Tighter terms then stop its own invoices to that connected peer, any change of terms stops the peer's documents, and a statement stops imported invoices. That lasts until a holder returns or is replaced, or the owner confirms the item `unconfirmed_documents`.
+- **Symptom:** A firm restarts with a queued change of terms or statement, while two of its three holders are off. Changed set-off terms or a closure then stop its own invoices to that connected peer, any change of terms stops the peer's documents, and a statement stops imported invoices. That lasts until a holder returns or is replaced, or the owner confirms the item `unconfirmed_documents`.
 - **Cause:** The node cannot tell whether a lost run has withdrawn the waiting document, and [that document decides the later ones](../ended-documents.md#passing-the-waiting-documents).
-- **Not fixed:** An invoice could pass if it has the same result with and without the waiting document. For the peer's documents that needs the waiting terms on the wire, where `Precedence` has only their position. A statement would have to spare the invoices that were submitted after it.
+- **Fixed in part:** An own invoice passes waiting limits if it fits the lowest of them together with the waiting invoices.
+- **Not fixed:** Other documents could pass if they have the same result with and without the waiting one. For the peer's documents that needs the waiting terms on the wire, where `Precedence` has only their position. A statement would have to spare the invoices that were submitted after it.
 - **Test:** `waiting_terms_and_statements_stop_no_invoice_for_days` has the three cases, and is expected to fail.

@@ -86,7 +86,7 @@ impl Replica {
             // A client may have repeated the document at another position. An ending of the lower one leaves the higher.
             let is_older = other < position || (other == position && pending.record != *record);
             let is_copy = other == position || record.submission.is_repeat_of(pending.get_document());
-            is_copy && (!is_older || self.has_caught_up || pending.is_submitted)
+            is_copy && (!is_older || self.has_caught_up || (pending.is_submitted && other != position))
         };
         !matches!(self.find_saved_result(&record.submission, effects), Some(Ok(_)))
             && !self.outbox.list_matches(document.get_kind(), &document.number).any(prevails)
@@ -96,10 +96,15 @@ impl Replica {
     /// record is newer than any entry that precedes that position, so without `precedes_missing_entries` only a later
     /// entry makes the document outdated.
     pub fn import_document(&mut self, position: u64, mut record: OutboxRecord, effects: &mut dyn Effects) {
+        let is_copy = |own: &PendingDocument| record.submission.is_repeat_of(own.get_document());
+        if self.outbox.get(position).is_some_and(|own| own.is_submitted && is_copy(own)) {
+            let flags = (record.precedes_missing_entries, record.is_outdated);
+            return self
+                .update_record(position, effects, |own| (own.precedes_missing_entries, own.is_outdated) = flags);
+        }
         let matches =
             self.outbox.list_matches(record.submission.document.get_kind(), &record.submission.document.number);
-        let copies = matches
-            .filter(|(other, pending)| *other == position || record.submission.is_repeat_of(pending.get_document()));
+        let copies = matches.filter(|(other, own)| is_copy(own) || (*other == position && !own.is_submitted));
         for other in Vec::from_iter(copies.map(|(other, _)| other)) {
             self.outbox.remove(other);
             effects.delete_queued_document(self.connection.link, other);

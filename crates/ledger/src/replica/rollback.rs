@@ -8,6 +8,7 @@
 //! Such a document is marked in the transaction that writes the first lost entry, so no reset or crash loses the mark.
 
 use super::outbox::PendingDocument;
+use super::restriction::Restriction;
 use super::signed_log::SignedLog;
 use super::{Clocks, Replica};
 use crate::{
@@ -91,26 +92,27 @@ impl Replica {
             && (document.get_kind() != DocumentKind::Invoice
                 || self.outbox.get_unconfirmed().contains(&position)
                 || self.follows_blocked_document(position, document)
-                || self.needs_reserved_limit(document))
+                || self.needs_reserved_limit(position, document))
     }
 
-    /// Returns whether the invoice `document` would take a part of the limit that the waiting invoices need.
-    fn needs_reserved_limit(&self, document: &Document) -> bool {
+    /// Returns whether the invoice `document` at `position` may exceed a limit if it passes the waiting documents, whichever
+    /// of them are withdrawn: it takes a part that the waiting invoices need, or a waiting limit is too low.
+    fn needs_reserved_limit(&self, position: u64, document: &Document) -> bool {
         let (state, debtor) = (self.get_latest_state(), self.side.get_opposite());
         let proposed = self.list_proposed_submissions().map(|submission| &submission.document);
         let amounts = proposed.chain([document]).filter_map(|document| Some(document.get_invoice()?.amount));
-        let waiting_amount = self.outbox.get_unconfirmed_amount();
-        let debt = i128::from((state.get_debt(debtor) + Amount::sum_capped(amounts)).0) + waiting_amount;
-        waiting_amount > 0 && debt > state.get_limit(debtor).0.into()
+        let debt = i128::from((state.get_debt(debtor) + Amount::sum_capped(amounts)).0);
+        let changes =
+            self.outbox.list_restrictions(Restriction::TermsChange, 0).take_while(|(other, _)| *other < position);
+        let find_limit = |setting| if let Setting::GrantedLimit(limit) = setting { Some(limit) } else { None };
+        let limits = changes.flat_map(|(_, pending)| pending.get_document().get_settings()).filter_map(find_limit);
+        debt + self.outbox.get_unconfirmed_amount() > limits.fold(state.get_limit(debtor), Amount::min).0.into()
     }
 
-    /// Returns whether `document` changes terms that may forbid later documents of either end, so that none may pass it.
+    /// Returns whether `document` changes terms other than limits, so that no later document may pass it.
     pub(super) fn tightens_terms(&self, document: &Document) -> bool {
-        let terms = self.get_latest_state().parties[self.side].terms;
-        let is_tightening = |setting: &Setting| match *setting {
-            Setting::GrantedLimit(limit) => limit < terms.granted_limit,
-            Setting::AcceptedLimit(limit) => limit < terms.accepted_limit,
-            _ => !setting.is_open_or_profile(),
+        let is_tightening = |setting: &Setting| {
+            !(matches!(setting, Setting::GrantedLimit(_) | Setting::AcceptedLimit(_)) || setting.is_open_or_profile())
         };
         document.body == DocumentBody::Close || document.get_settings().iter().any(is_tightening)
     }

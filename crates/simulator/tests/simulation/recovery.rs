@@ -251,7 +251,7 @@ fn new_invoice_to_a_connected_customer_is_saved_while_two_holders_are_off() {
     assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER), ["new", "queued"]);
 }
 
-/// An invoice passes neither a lower limit, nor a higher one that it needs. Both wait, and nothing is refused.
+/// An invoice passes neither a lower limit that it exceeds, nor a higher one that it needs.
 #[test]
 fn new_invoice_passes_no_waiting_limit_that_decides_it() {
     let build_limit = |limit: Amount| Document {
@@ -259,11 +259,12 @@ fn new_invoice_passes_no_waiting_limit_that_decides_it() {
         body: DocumentBody::Amend(vec![Setting::GrantedLimit(limit)]),
     };
     let mut simulation = restart_without_two_holders(&[build_limit(Amount(2))]);
-    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("new", CENT)), QUEUED);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("excess", Amount(2))), QUEUED);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("new", CENT)), SAVED);
     let now = simulation.get_time();
     simulation.update_node(OWNER, |node| node.confirm_outbox(now));
     simulation.run_for(SECOND);
-    assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER), ["queued", "new"]);
+    assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER), ["new", "queued"]);
     assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_limit(Amount(3))), SAVED);
 
     stop_firms(&mut simulation, &[CUSTOMER], MINUTE);
@@ -274,12 +275,13 @@ fn new_invoice_passes_no_waiting_limit_that_decides_it() {
     assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("large", DEBT)), QUEUED);
     assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("small", CENT)), SAVED);
     simulation.run_for(15 * DAY);
-    assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER), ["queued", "new", "small", "large"]);
-    assert!(simulation.get_disk(OWNER).get_refusals().is_empty());
+    assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER), ["new", "queued", "small", "large"]);
+    let refusals = simulation.get_disk(OWNER).get_refusals().to_vec();
+    assert_eq!(Vec::from_iter(refusals.iter().map(|refusal| &refusal.document.number)), ["excess"]);
 }
 
 #[test]
-#[should_panic(expected = "bug 9501: [false, false, false] are saved")]
+#[should_panic(expected = "bug 9501: [true, false, false] are saved")]
 fn waiting_terms_and_statements_stop_no_invoice_for_days() {
     let today = build_network(0).get_time().get_date();
     let terms = Document { number: "terms".into(), body: DocumentBody::Amend(vec![Setting::GrantedLimit(LIMIT)]) };
@@ -296,7 +298,9 @@ fn waiting_terms_and_statements_stop_no_invoice_for_days() {
         let mut simulation = restart_without_two_holders(&waiting_documents);
         simulation.post_document(issuer, debtor, invoice);
         simulation.run_for(DAY);
-        simulation.get_view(issuer, debtor).pending_count == 0 && simulation.get_disk(issuer).get_refusals().is_empty()
+        let (node, link) = (simulation.get_node(issuer).unwrap(), simulation.get_link(issuer, debtor).unwrap());
+        node.get_pending_documents(link).all(|document| document.number != "new")
+            && simulation.get_disk(issuer).get_refusals().is_empty()
     });
     assert!(results == [true; 3], "bug 9501: {results:?} are saved");
 }
