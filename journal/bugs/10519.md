@@ -6,4 +6,4 @@
 - **Cause:** A closed invoice was posted only with `bank`, as paid, and from the first bank day on.
 - **Fix:** A credit note that reverses a skipped void invoice is skipped, or refused if that is unclear. With `typed`, a paid invoice after the opening day is posted. With `bank`, so is one that is due from the first bank day on.
 - **Cost:** An opening invoice that was paid early, before the first bank day, causes a question.
-- **Test:** `books/credit_note_booked_without_cancelled_invoice`, `books/typed_payment_booked_without_paid_invoice` and `books/paid_opening_invoice_skipped_but_payment_booked` in checks/finds, and its scenario in crates/reconciliation/src/import/tests/scenarios.txt.
+- **Test:** `books/credit_note_booked_without_cancelled_invoice`, `books/typed_payment_booked_without_paid_invoice` and `books/paid_opening_invoice_skipped_but_payment_booked` in checks/finds (`books/overdue_opening_invoice_skipped_but_payment_booked` is expected to fail), and its scenario in crates/reconciliation/src/import/tests/scenarios.txt.

@@ -6,4 +6,4 @@
 - **Cause:** The planner discarded rejections. The service also submitted an attestation behind documents that it had refused.
 - **Fix:** A rejection refuses its row and its account, and withholds the attestation. A pending credit replaces a rejected cap. The service submits attestations once it has the results of all earlier documents.
 - **Cost:** An attested import waits for its peers twice. Not measured.
-- **Test:** `stress/held_row_is_set_off_after_scan_quota` in checks/finds.
+- **Test:** `stress/held_row_is_set_off_after_scan_quota` in checks/finds, `attests_no_account_whose_pending_credit_is_rejected` and `separates_each_attestation_from_the_documents_before_it`.

@@ -1,4 +1,3 @@
-# Expected failure: bug 10605
 """Tryton's wizard Group Lines replaces invoices by one line without an invoice. That stops the import, and with it the booking of final set-offs.
 
 --trigger none leaves the wizard out. It needs trytond on PATH and TRYTON_TEMPLATE.

@@ -1,4 +1,3 @@
-# Expected failure: bug 11105
 # Not in CI: it takes minutes or gigabytes
 """One large customer is offline while its supplier imports one complete export a day. The queued statements are all charged to
 today's quota of scanned rows, so from some day on each export is refused as a whole, also for the customers that are online (I2, I3, L7)."""

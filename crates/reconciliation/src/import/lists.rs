@@ -340,9 +340,12 @@ impl<'a> AccountRows<'a> {
 
     fn plan_known_invoice(&mut self, draft: &mut AccountDraft, row: &Row, saved: &SavedDocument) -> RowResult {
         let (item, invoice) = (row.item, draft.find_open_invoice(self.creditor, &saved.number));
-        if let ItemStatus::Closed(Closure::Void, reason) = &item.status
+        if let ItemStatus::Closed(closure @ (Closure::Void | Closure::Corrected), reason) = &item.status
             && let Some(result) = self.hold_void_invoice(draft, saved, reason)
         {
+            if *closure == Closure::Corrected {
+                self.replace_invoice(draft, saved);
+            }
             return result;
         }
         let (exclusion_message, unpayable_cause) =

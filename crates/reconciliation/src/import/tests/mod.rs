@@ -243,3 +243,30 @@ fn states_an_account_that_takes_several_entries() {
         assert_eq!(mill.read_amounts(0, PEER_SIDE)[0], Amount(expected * 100));
     }
 }
+
+#[test]
+fn separates_each_attestation_from_the_documents_before_it() {
+    let files = build_files("1 1000; 2 300 by=Card; 3 50 to=Deli");
+    for query in ["posted_through=2027-01-09", "complete=true&posted_through=2027-01-09"] {
+        let mut documents = Mill::new().plan_files(&files, query).unwrap().documents;
+        let attestations = documents.extract_documents(|link, is_attesting| is_attesting && link == LinkId(0));
+        let rest = documents.extract_documents(|_, is_attesting| !is_attesting);
+        let [(_, index)] = attestations.list_indexes()[..] else { panic!("{attestations:?}") };
+        assert!(rest.list_indexes().iter().all(|(link, other)| (*link == LinkId(0)) == (*other < index)));
+        assert_eq!(rest.filter(|(_, document)| document.get_invoice().is_some()).count(), 3);
+        let is_attestation = |body| matches!(body, DocumentBody::Statement(_) | DocumentBody::PostedThrough { .. });
+        assert_eq!(
+            attestations.chain(documents).filter(|(_, document)| is_attestation(document.body.clone())).count(),
+            2
+        );
+    }
+}
+
+#[test]
+fn attests_no_account_whose_pending_credit_is_rejected() {
+    // The prefix of the pending credit makes its number too long.
+    let files = build_files(&format!("1 1000; CN{} 300 for=9; 2 50 to=Deli", "X".repeat(195)));
+    let mut mill = Mill::new();
+    assert_eq!(run_import(&mut mill, &files, "posted_through=2027-01-09", false), "new invalid new");
+    assert_eq!([0, 1].map(|index| mill.read_amounts(index, PEER_SIDE)[1]), [Amount::ZERO, Amount(5000)]);
+}
