@@ -17,4 +17,5 @@ with the program of 0.3.0. `killed_backup_leaves_no_temporary_file` failed befor
 
 **Cost:** One more process during a backup.
 
-**Limit:** The private directory stays beside the output if that shell dies too, as in a power loss, or if there is no `/bin/sh`.
+**Limit:** The private directory stays beside the output if that shell dies too, as in a power loss, or if there is no `/bin/sh`. The next backup into
+that directory deletes it: a running backup holds a lock on its own (`backup_deletes_the_copy_that_a_power_loss_has_left_but_not_that_of_a_running_one`).

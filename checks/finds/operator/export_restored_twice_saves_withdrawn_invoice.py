@@ -69,6 +69,11 @@ def run_scenario(options: argparse.Namespace) -> bool:
         approve_shown_key(holders)
         customer.start_process()
         approve_shown_key([customer])
+        # The record is under a replaced key, so only the owner can end the restore. Nothing is saved before that.
+        if options.trigger == "restart" and not options.control:
+            assert wait_until(lambda: firm.get_status()["synced_count"] == 4, 60)
+            if get_recovery(firm)["state"] == "waiting_for_owner" and not customer.list_items("/v1/invoices"):
+                run_cli(firm, "clearing", "on")
         list_saved = lambda: [item["number"] for item in customer.list_items("/v1/invoices")]
         wait_until(list_saved, 20)
         print(
@@ -85,4 +90,9 @@ def run_scenario(options: argparse.Namespace) -> bool:
         return report_result("invoices at the customer", ["QUEUED"], list_saved())
 
 
-run_main(run_scenario, control=0, trigger="lost-disk")
+def run_triggers(options: argparse.Namespace) -> bool:
+    triggers = options.trigger.split(",")
+    return any(run_scenario(argparse.Namespace(**vars(options) | {"trigger": trigger})) for trigger in triggers)
+
+
+run_main(run_triggers, control=0, trigger="lost-disk,restart")

@@ -130,12 +130,12 @@ impl Service {
                     tokio::time::sleep(RETRY_DELAY).await;
                 };
                 self.engine.apply_restrictions(self.local_settings.clone()).await;
+                self.follow_recovered_source(old_source).await;
                 if has_later_config {
                     self.must_restart.send_replace(true);
                     return;
                 }
                 self.apply_schedule().await;
-                self.follow_recovered_source(old_source);
                 self.follow_bank_details();
                 self.follow_channels();
                 self.engine.update(Node::handle_settings_applied).await;

@@ -194,33 +194,39 @@ impl Service {
     }
 
     /// Gives the source that a holder has returned to each trustline that has the `old_source`, once it has caught up.
-    pub(crate) fn follow_recovered_source(self: &Arc<Self>, old_source: Source) {
+    /// It returns after the first pass, so that a restart for other recovered settings does not precede that.
+    pub(crate) async fn follow_recovered_source(self: &Arc<Self>, old_source: Source) {
         let (service, mut commits, source) = (self.clone(), self.engine.watch_commits(), self.get_firm_view().source);
         if source == old_source {
             return;
         } else if old_source == Source::Typed {
             return self.follow_source();
         }
+        let list_ids = |node: &Node| BTreeSet::from_iter(node.iter_links().map(|link| node.get_trustline(link).id));
+        let mut ids = self.engine.read_uncommitted(list_ids).await;
+        self.replace_source(old_source, &mut ids).await;
         tokio::spawn(async move {
-            let list_ids = |node: &Node| BTreeSet::from_iter(node.iter_links().map(|link| node.get_trustline(link).id));
-            let mut ids = service.engine.read_uncommitted(list_ids).await;
-            while !ids.is_empty() {
-                service.wait_for_end_of_restore().await;
-                let (guard, firm) = (service.start_plan().await, service.get_firm_view());
-                let mut accounts = service.read_selected_accounts(Some(ids.clone())).await;
-                accounts.retain(|account| account.has_caught_up && ids.remove(&account.id));
-                accounts.retain(|account| account.get_source().0 == old_source && firm.source != old_source);
-                let document = Document { number: format_unique_number("source"), ..firm.build_source() };
-                service
-                    .submit_plan(guard, Vec::from_iter(accounts.iter().map(|account| (account.link, document.clone()))))
-                    .await
-                    .ok();
+            while !ids.is_empty() && commits.changed().await.is_ok() {
                 tokio::time::sleep(SOURCE_CHECK_INTERVAL).await;
-                if commits.changed().await.is_err() {
-                    return;
-                }
+                service.replace_source(old_source, &mut ids).await;
             }
         });
+    }
+
+    /// Replaces `old_source` on those of the trustlines `ids` that have caught up, and removes them from `ids`.
+    async fn replace_source(self: &Arc<Self>, old_source: Source, ids: &mut BTreeSet<TrustlineId>) {
+        if self.read_freshness().await == Freshness::Restored {
+            return;
+        }
+        let (guard, firm) = (self.start_plan().await, self.get_firm_view());
+        let mut accounts = self.read_selected_accounts(Some(ids.clone())).await;
+        accounts.retain(|account| account.has_caught_up && ids.remove(&account.id));
+        accounts.retain(|account| account.get_source().0 == old_source && firm.source != old_source);
+        let document = Document { number: format_unique_number("source"), ..firm.build_source() };
+        let documents = Vec::from_iter(accounts.iter().map(|account| (account.link, document.clone())));
+        for error in self.submit_plan(guard, documents).await.into_iter().flatten().filter_map(Result::err) {
+            tracing::warn!("a trustline keeps its source until `sinbrook source` is repeated: {error}");
+        }
     }
 
     /// Excludes or releases the invoices of `request`, and returns the result of each.

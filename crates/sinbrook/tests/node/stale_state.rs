@@ -13,6 +13,7 @@ use sinbrook_store::transfer_archive::{TRANSFERS_FILE_NAME, read_known_rows};
 use crate::answers::{list_field, restore_backup, write_backup};
 use crate::data_directory::{read_files, reset_directory};
 use crate::format::{extract_archive, load_node};
+use crate::invitations::{create_invitation, launch_without_listener};
 use crate::keys::replace_key;
 use crate::recovery::store_record;
 use crate::rollbacks::wait_until_recovered;
@@ -157,6 +158,10 @@ fn logs_end_with_the_latest_source_and_account_after_a_late_holder() {
     let backup = write_backup(&firms.mill);
     firms.mill.run_json(&["source", "typed"]);
     firms.mill.run_json(&["bank-details", "--iban", IBANS[1]]);
+    // The late holder then also restarts the mill.
+    firms.mill.stop(Signal::TERM);
+    firms.mill.config.postal_address = Some("1 Mill Lane".into());
+    firms.mill.save_config_and_start();
     let kiosk = TestNode::launch("Kiosk");
     let (trustline, get_iban) = (open_trustline(&firms.mill, &kiosk), || {
         kiosk.run_json(&["supplier-accounts"])["items"][0]["stated"]["iban"].clone()
@@ -169,7 +174,8 @@ fn logs_end_with_the_latest_source_and_account_after_a_late_holder() {
         Vec::from_iter(accounts.as_array().unwrap().iter().map(|account| account["source"].clone()))
     };
     wait_until("the confirmed source is in each log", || list_sources(&firms.mill) == ["books"; 3]);
-    firms.start_holder();
+    firms.holder.start();
+    wait_until("the mill has restarted", || firms.mill.read_log().matches("the node is running").count() == 2);
     wait_until("the later source is in each log", || list_sources(&firms.mill) == ["typed"; 3]);
     wait_for_agreement(&firms.mill, &kiosk, trustline);
     assert_eq!(get_iban(), IBANS[1]);
@@ -334,4 +340,19 @@ fn no_inverted_bit_in_the_copy_of_the_decisions_changes_a_setting() {
     fs::write(&path, Vec::from_iter((0..8 * line.len()).flat_map(invert_bit))).unwrap();
     drop(sinbrook_store::database::Store::open(directory).unwrap());
     assert_eq!(LocalSettings::load(directory).unwrap(), expected);
+}
+
+#[test]
+fn acceptance_of_a_backup_waits_until_a_holder_has_told_whether_it_has_ended() {
+    let (mut inviter, mut node) = (launch_without_listener("Mill"), TestNode::launch("Bakery"));
+    let invitation =
+        create_invitation(&inviter, &["--peer-address", node.config.advertised_address.as_deref().unwrap()]);
+    inviter.stop(Signal::TERM);
+    assert_eq!(node.run_json(&["accept", &invitation, "--yes"])["state"], "waiting");
+    let backup = write_backup(&node);
+    restore_backup(&mut node, &backup);
+    node.start();
+    inviter.start();
+    wait_until("an offer is refused", || inviter.read_log().contains("cannot offer an invitation"));
+    assert_eq!(node.get_status().trustline_count + inviter.get_status().trustline_count, 0);
 }
