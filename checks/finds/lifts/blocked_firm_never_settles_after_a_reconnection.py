@@ -1,4 +1,3 @@
-# Expected failure: bug 10901
 """A firm's node restarts during a lift, and a neighbour that holds its recovery record has blocked its key meanwhile. They connect, but never
 compare their logs, so the edge stays reserved and both net positions stay changed beyond two deadline periods."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10908
 """A sequencer crashes after its follower has saved a lift's settle entry, and the follower then blocks its key. The follower has no open lift, so it
 refuses every connection, and the sequencer keeps the reservation and a changed net position."""
 

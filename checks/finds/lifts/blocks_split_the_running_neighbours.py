@@ -1,4 +1,3 @@
-# Expected failure: bug 10901
 """A firm's node restarts during a lift that commits, and both neighbours block its key and unblock it 8 days later, ten minutes apart. All nodes
 were running and connected, but the firm aborts, and its downstream neighbour loses 1,000.00 for good."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10908
 """A firm blocks a neighbour's key during a lift, while an invoice of that neighbour, the sequencer, is on its way. Every later connection
 ends at that invoice, so the edge is never settled."""
 

@@ -44,7 +44,7 @@ fn is_within_tolerance(first: Time, second: Time) -> bool {
 }
 
 impl AgeClock {
-    /// Counts a new connection. Returns whether it is the only one.
+    /// Counts a connection that has caught up. Returns whether it is the only one.
     pub fn add_connection(&mut self, now: Time) -> bool {
         self.connection_count += 1;
         self.grace_end.get_or_insert(now + RECONNECT_GRACE);

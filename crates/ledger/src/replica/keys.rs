@@ -5,10 +5,10 @@
 //!
 //! With a blocked key, a trustline only settles its open reservations.
 
-use super::{Clocks, Replica, Violation};
+use super::{Clocks, Replica, Violation, WINDOW_ENTRIES};
 use crate::{
-    Effects, Entry, Head, LedgerMessage, Operation, Origin, PublicKey, Reservation, Side, Signature, SignedHead,
-    Signer, TrustlineState,
+    DocumentBody, Effects, Entry, Head, LedgerMessage, Operation, Origin, PublicKey, Reservation, Side, Signature,
+    SignedHead, Signer, TrustlineState,
 };
 
 /// What the owner has decided about the keys of one peer.
@@ -57,6 +57,17 @@ fn may_be_own_replacement(signer: &dyn Signer, signing_key: PublicKey) -> bool {
     signing_key != signer.get_public_key() && (signer.may_lack_keys() || signer.find_key_pair(signing_key).is_some())
 }
 
+/// Returns whether a follower that has blocked the sequencer's key accepts `entry` while it catches up.
+pub(super) fn passes_block(entry: &Entry) -> bool {
+    match &entry.operation {
+        _ if entry.origin != Origin::Sequencer => true,
+        Operation::Settle(_) | Operation::Unlock(_) | Operation::Upgrade { .. } | Operation::Mature => true,
+        Operation::ReplaceKey { .. } => true,
+        Operation::Document(document) => document.body == DocumentBody::Amend(Vec::new()),
+        _ => false,
+    }
+}
+
 impl Replica {
     /// Sets the owner's decision. If that changes [`Self::get_peer_signing_key`], the connection must end.
     pub fn set_key_policy(&mut self, policy: KeyPolicy) {
@@ -72,6 +83,17 @@ impl Replica {
     /// Returns whether that key is blocked.
     pub fn is_blocked(&self) -> bool {
         self.key_policy.as_ref().is_some_and(|policy| policy.is_key_blocked(self.get_peer_signing_key()))
+    }
+
+    /// Returns whether `message` of a blocked key asks for entries that no lift needs. A lift needs them if it is open
+    /// here, or if its `settle` entry may be in the sequencer's tail.
+    pub fn is_forbidden_request(&self, message: &LedgerMessage) -> bool {
+        let known_count = match message {
+            LedgerMessage::Hello(signed) => signed.head.entry_count,
+            LedgerMessage::Fetch { first_sequence } => first_sequence.saturating_add(WINDOW_ENTRIES as u64 - 1),
+            _ => return false,
+        };
+        known_count < self.record.state.head.entry_count && self.is_blocked() && !self.has_open_lift()
     }
 
     /// Removes an upstream tag that was masked under an earlier key of this node.
@@ -121,8 +143,7 @@ impl Replica {
                     "an entry gives this firm the unknown key {signing_key}; if the firm had it, see `replace-key --lost-key`"
                 )))
             }
-            _ if !self.is_blocked() || entry.origin != Origin::Sequencer => Ok(()),
-            Operation::Settle(_) | Operation::Unlock(_) | Operation::Upgrade { .. } | Operation::Mature => Ok(()),
+            _ if !self.is_blocked() || passes_block(entry) => Ok(()),
             // It may have been in transit ahead of a settlement. The node aborts it, which is final only while synced.
             Operation::Reserve(_) if self.is_synced() => Ok(()),
             _ => Err("the sequencer's key is blocked, so its entry is refused".into()),

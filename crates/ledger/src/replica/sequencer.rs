@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use super::append::build_note;
 use super::history::StoredHistory;
+use super::keys::passes_block;
 use super::refusals::find_refused_document;
 use super::sending::depends_on_log;
 use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
@@ -251,7 +252,23 @@ impl Replica {
     fn drop_refused_entries(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
         let refusals = std::mem::take(&mut self.peer_refusals);
         let is_refused = |entry: &TailEntry| find_refused_document(&refusals, &entry.stored.entry).is_some();
-        let Some(index) = self.tail.iter().position(is_refused) else { return };
+        if let Some(index) = self.tail.iter().position(is_refused) {
+            self.replace_tail_with_note(index, clocks, effects);
+        }
+    }
+
+    /// Before the logs are compared, drops the entries of the tail that a follower at `head` refuses because it has
+    /// blocked this node's key. No settlement could pass them.
+    pub fn drop_blocked_entries(&mut self, head: Head, clocks: Clocks, effects: &mut dyn Effects) {
+        if self.phase == Phase::Connected
+            && head == self.record.state.head
+            && let Some(index) = self.tail.iter().position(|entry| !passes_block(&entry.stored.entry))
+        {
+            self.replace_tail_with_note(index, clocks, effects);
+        }
+    }
+
+    fn replace_tail_with_note(&mut self, index: usize, clocks: Clocks, effects: &mut dyn Effects) {
         let note = build_note(format!("note dropped entry {}", self.tail[index].stored.hash));
         self.drop_tail(index, effects);
         // A dishonest follower may have this node's signature of the dropped entries. It must acknowledge the note before

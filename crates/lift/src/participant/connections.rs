@@ -50,17 +50,12 @@ impl Participant {
             && (self.is_restored || self.neighbours.iter().any(|neighbour| neighbour.is_stale))
     }
 
-    /// Takes the start of a connection.
-    pub fn handle_connected(&mut self, now: Time) {
-        if self.clock.add_connection(now) {
-            self.table.modify_active(|_| true);
-        }
-    }
-
     /// Takes the end of the connection of `link`.
     pub fn handle_disconnected(&mut self, link: LinkId) {
-        self.clock.remove_connection();
         let neighbour = &mut self.neighbours[link.get_index()];
+        if neighbour.caught_up_at.is_some() {
+            self.clock.remove_connection();
+        }
         (neighbour.is_synced, neighbour.caught_up_at) = (false, None);
         self.table.modify_active(|lift| lift.record.edges.iter().flatten().any(|edge| edge.link == link));
     }
@@ -89,13 +84,16 @@ impl Participant {
         }
     }
 
-    /// Takes the end of the signals that the neighbour repeats after [`Participant::handle_synced`].
+    /// Takes the end of the signals that the neighbour repeats after [`Participant::handle_synced`]. Only now
+    /// can the connection carry a verdict, so only now does it count for a quorum and for the ages of lifts.
     pub fn handle_caught_up(&mut self, now: Time, link: LinkId) {
         let neighbour = &mut self.neighbours[link.get_index()];
         if neighbour.caught_up_at.is_none() {
             (neighbour.caught_up_at, neighbour.has_caught_up, neighbour.is_stale) = (Some(now), true, false);
+            let is_only_connection = self.clock.add_connection(now);
             self.table.modify_active(|lift| {
-                lift.record.edges.iter().flatten().any(|edge| edge.link == link)
+                is_only_connection
+                    || lift.record.edges.iter().flatten().any(|edge| edge.link == link)
                     || !lift.knows_downstream()
                     || lift.record.upstream_trustline.is_none_or(|trustline| trustline == neighbour.trustline)
             });

@@ -148,6 +148,20 @@ fn node_that_was_cut_off_from_its_loop_at_the_deadline_commits_only_with_both_ne
 }
 
 #[test]
+fn connections_that_never_catch_up_do_not_age_a_lift() {
+    let mut node = Fixture::start_lift(2);
+    node.restart_node(MINUTE);
+    node.sync_link(OTHER);
+    node.run_for(2 * WEEK);
+    node.sync_link(DOWNSTREAM);
+    node.receive_signal(DOWNSTREAM, node.build_commit());
+    node.participant.handle_caught_up(node.now, DOWNSTREAM);
+    node.advance_participant();
+    node.run_for(10 * MINUTE);
+    assert!(node.has_committed() && !node.has_aborted());
+}
+
+#[test]
 fn waiting_lift_wakes_once_an_hour_sends_nothing_and_warns_four_days_ahead() {
     let mut node = Fixture::start_lift(2);
     node.disconnect_links(&[UPSTREAM]);

@@ -139,7 +139,6 @@ impl Fixture {
 
     /// Connects and syncs `link`. The neighbour's repeated signals have not ended yet.
     pub fn sync_link(&mut self, link: LinkId) {
-        self.participant.handle_connected(self.now);
         self.participant.handle_peer_clock(self.now, self.now);
         let reservation = self.reservations.get(&link).copied();
         reservation.iter().for_each(|found| _ = self.participant.handle_reserved(self.now, link, found));

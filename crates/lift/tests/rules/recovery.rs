@@ -178,7 +178,6 @@ fn count_stored_records(lift_count: usize, is_committed: bool, is_history: bool)
         let secret = Secret(Digest::compute(&[&index.to_le_bytes()]).0);
         let reserve = Reserve::new(secret.get_lift_id(), AMOUNT, 0, HOP_COUNT);
         let reservation = Reservation::new(1, now, Side::Follower, reserve);
-        participant.handle_connected(now);
         participant.handle_reserved(now, UPSTREAM, &reservation);
         if !is_history {
             participant.handle_synced(UPSTREAM, &[reservation]);

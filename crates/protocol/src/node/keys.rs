@@ -1,7 +1,7 @@
 //! Which key of each peer may connect.
 
 use super::{DisconnectReason, Node};
-use crate::ledger::KeyPolicy;
+use crate::ledger::{KeyPolicy, Side};
 use crate::wire::Message;
 use crate::{LinkId, PublicKey, Time, TrustlineId};
 
@@ -35,6 +35,7 @@ impl Node {
         let (previous_key, was_blocked) = (state.replica.get_peer_signing_key(), state.replica.is_blocked());
         state.replica.set_key_policy(policy);
         let is_blocked = state.replica.is_blocked();
+        state.is_block_drained &= is_blocked && state.replica.get_peer_signing_key() == previous_key;
         let must_reconnect = state.replica.get_peer_signing_key() != previous_key || (was_blocked && !is_blocked);
         if must_reconnect && state.connection.is_some() {
             self.disconnect_link(now, link, DisconnectReason::KeyPolicy);
@@ -45,6 +46,10 @@ impl Node {
 
     pub(super) fn drain_blocked_link(&mut self, now: Time, link: LinkId) {
         self.send_message(link, Message::KeyBlocked);
+        let replica = &self.links[link.get_index()].replica;
+        if replica.side == Side::Follower && replica.has_caught_up && !self.has_lost_disk(link) {
+            self.send_message(link, Message::TailRefused);
+        }
         self.drain_link(now, link);
     }
 
@@ -53,7 +58,8 @@ impl Node {
         let signer = &self.effects.signer;
         let id = TrustlineId::from_keys(signer.get_public_key(), first_key);
         let policy = self.key_policies.get(&id).copied().unwrap_or_default();
-        let replica = self.find_link(id).map(|link| &self.links[link.get_index()].replica);
+        let link = self.find_link(id);
+        let replica = link.map(|link| &self.links[link.get_index()].replica);
         let expected_key = match replica {
             _ if first_key == signer.get_public_key() => signer.get_signing_key(),
             Some(replica) => replica.get_peer_signing_key(),
@@ -64,6 +70,8 @@ impl Node {
             _ if signing_key != expected_key => KeyStatus::Unapproved(expected_key),
             _ if !policy.is_key_blocked(signing_key) => KeyStatus::Accepted,
             Some(replica) if replica.has_open_lift() => KeyStatus::Settling,
+            // The peer may wait for an acknowledgement, or for the proof that its reservation has never arrived.
+            _ if link.is_some_and(|link| !self.links[link.get_index()].is_block_drained) => KeyStatus::Settling,
             _ => KeyStatus::Blocked,
         }
     }

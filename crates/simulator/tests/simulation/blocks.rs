@@ -1,8 +1,8 @@
 //! A key is blocked at each step of a lift.
 
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{KeyPolicy, Side};
-use sinbrook_simulator::simulator::{FaultKind, Options, Simulation, build_invoice};
+use sinbrook_protocol::ledger::KeyPolicy;
+use sinbrook_simulator::simulator::{CrashKind, FaultKind, Options, Simulation, build_invoice};
 
 use crate::lifts::sweep_lift;
 use crate::support::{LONG_OUTAGE, MINUTE, QUEUED, Ring, SECOND, SimulationExt};
@@ -38,7 +38,7 @@ fn open_lift_finishes_on_every_edge_after_a_block() {
     }
 }
 
-/// As the sequencer, the blocked firm puts its document ahead of the settlement, which then waits like a failed link.
+/// As the sequencer, the blocked firm puts its document ahead of the settlement, and must take it back.
 #[test]
 fn blocked_key_saves_no_document_and_splits_no_lift_past_every_deadline() {
     for offsets in [&[1][..], &[HOP_COUNT - 1], &[1, HOP_COUNT - 1]] {
@@ -60,7 +60,7 @@ fn blocked_key_saves_no_document_and_splits_no_lift_past_every_deadline() {
                 assert_eq!(simulation.get_submissions(blocked_firm)[index].reply, QUEUED);
                 assert_eq!(simulation.get_view(blocked_firm, firm).pending_count, 1);
                 let view = simulation.get_view(firm, blocked_firm);
-                assert!(view.side == Side::Follower || view.record.state.reservations.is_empty());
+                assert!(view.record.state.reservations.is_empty());
                 simulation.start_fault(FaultKind::CutLink(firm, blocked_firm), LONG_OUTAGE);
             }
             simulation.run_for(LONG_OUTAGE);
@@ -73,4 +73,40 @@ fn blocked_key_saves_no_document_and_splits_no_lift_past_every_deadline() {
             assert!(partners.iter().all(|&firm| simulation.get_view(blocked_firm, firm).pending_count == 0));
         });
     }
+}
+
+#[test]
+fn firm_that_is_blocked_while_it_is_down_settles_after_its_restart() {
+    for offsets in [&[1][..], &[HOP_COUNT - 1], &[1, HOP_COUNT - 1]] {
+        sweep_lift(HOP_COUNT, Options { link_delay: SECOND / 50, ..Options::default() }, |ring, position| {
+            let blocked_firm = ring.get_firm(position);
+            ring.simulation.start_fault(FaultKind::Crash(blocked_firm, CrashKind::Kill), MINUTE);
+            ring.simulation.run_for(30 * SECOND);
+            for firm in list_firms(ring, position, offsets) {
+                set_blocked(&mut ring.simulation, firm, blocked_firm, true);
+            }
+            ring.simulation.run_for(10 * MINUTE);
+            for firm in 0..HOP_COUNT.into() {
+                let statistics = ring.simulation.get_node(firm).unwrap().get_statistics();
+                assert_eq!((statistics.open_lift_count, statistics.split_lift_count), (0, 0));
+            }
+        });
+    }
+}
+
+/// The follower cannot tell its restart from an old disk that has lost the sequencer's tail, so that tail stays.
+#[test]
+#[should_panic(expected = "bug 12300")]
+fn blocked_sequencer_with_a_tail_settles_with_a_follower_that_has_restarted() {
+    sweep_lift(HOP_COUNT, Options { link_delay: SECOND / 50, ..Options::default() }, |ring, position| {
+        let (blocked_firm, firm) = (ring.get_firm(position), ring.get_firm(position + 1));
+        let simulation = &mut ring.simulation;
+        simulation.start_fault(FaultKind::CutLink(firm, blocked_firm), MINUTE);
+        simulation.submit(simulation.get_time(), blocked_firm, firm, build_invoice("late", Amount(1)));
+        set_blocked(simulation, firm, blocked_firm, true);
+        simulation.run_for(10 * SECOND);
+        simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), SECOND);
+        simulation.run_for(3 * MINUTE);
+        assert!(simulation.get_view(firm, blocked_firm).record.state.reservations.is_empty(), "bug 12300");
+    });
 }

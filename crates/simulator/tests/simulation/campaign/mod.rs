@@ -465,7 +465,6 @@ fn lift_that_a_duplicate_instance_has_unlocked_does_not_commit() {
 }
 
 #[test]
-#[should_panic(expected = "bug 9607: resolution")]
 fn reservation_resolves_in_time_after_a_block_and_a_lost_disk() {
     Scenario::new(22_011_179, NetworkSize::Small, &[Severity::BlockedKeys], 1).run().expect("bug 9607");
 }
