@@ -1,4 +1,3 @@
-# Expected failure: bug 10417
 """400.00 of a bill is paid by hand and reported by the bank debit, and the bank rejects the run's transfer of the other 600.00. After a cancellation a week later, runs pay only 200.00."""
 
 import driver

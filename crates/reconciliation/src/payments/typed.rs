@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
-use sinbrook_formats::calendar::{deserialize_date, to_protocol_date};
+use sinbrook_formats::calendar::{deserialize_date, to_civil_date, to_protocol_date};
 use sinbrook_formats::import::bank::list_clear_number_keys;
 use sinbrook_formats::numbers::get_number_key;
 use sinbrook_formats::run_references::list_run_references;
@@ -20,6 +20,7 @@ use utoipa::ToSchema;
 use super::classification::SHARED_CAUSE;
 use super::numbers::{CREDIT_LABEL, format_prefix, split_number};
 use super::pieces::format_piece_number;
+use super::statement::MAX_TRANSFER_DAYS;
 use super::{Account, FirmView, Resolution, Transfer};
 
 /// A credit note of this firm.
@@ -210,6 +211,9 @@ impl Account<'_> {
         if !(is_repeat || is_confirmed || transfer.is_some()) {
             self.check_limit(&document)?;
         }
+        if !(is_repeat || is_confirmed) {
+            self.check_second_entry(&document, firm)?;
+        }
         let leading = transfer.filter(|_| !is_repeat);
         Ok(TypedPlan { leading: leading.and_then(|transfer| build_rest(transfer, amount)), document })
     }
@@ -294,6 +298,38 @@ impl Account<'_> {
         )))
     }
 
+    /// Fails if a payment of the last days has the amount and the invoices of `payment`, and has left less than that open.
+    fn check_second_entry(&mut self, payment: &Document, firm: &FirmView) -> Result<(), PaymentError> {
+        let (invoices, amount, side) = (payment.get_named_invoices(), payment.get_amount(), self.view.side);
+        let get_remainder = |number: &String| {
+            self.log.find_document(&DocumentKey {
+                issuer: side,
+                kind: DocumentKind::Invoice,
+                number: number.clone(),
+            })?;
+            Some(self.state.find_invoice(side, number, self.log).map(|item| item.remainder).unwrap_or_default())
+        };
+        let open_amount = invoices.iter().map(get_remainder).collect::<Option<Vec<_>>>().map(Amount::sum_capped);
+        if invoices.is_empty() || open_amount.is_none() || open_amount >= amount {
+            return Ok(());
+        }
+        let day = payment.get_date().unwrap_or(to_protocol_date(firm.today));
+        let entered = self.read_entered_credits(&[DocumentKind::Payment], day.add_days(-MAX_TRANSFER_DAYS));
+        // Two rows are two transfers.
+        let is_row = split_number(&payment.number).is_some();
+        match entered
+            .0
+            .iter()
+            .find(|other| Some(other.amount) == amount && other.invoices == invoices && !(is_row && other.is_bank_row))
+        {
+            Some(other) => Err(PaymentError::NeedsConfirmation(format!(
+                "a recent payment of {} has paid these invoices already, and may be the same money",
+                other.amount
+            ))),
+            None => Ok(()),
+        }
+    }
+
     /// Gives `request` the spelling of an earlier payment with its reference, as `TX-77` for `tx 77`.
     fn match_reference(&mut self, request: &mut PaymentRequest) -> Result<(), PaymentError> {
         const KINDS: [DocumentKind; 2] = [DocumentKind::Payment, DocumentKind::PendingCredit];
@@ -335,7 +371,13 @@ impl Account<'_> {
             return Err(PaymentError::NeedsConfirmation(message));
         }
         (request.number, request.amount) = (transfer.number.clone(), Some(amount));
-        request.value_date.get_or_insert(transfer.value_date);
+        // A bank may value a row on a day whose export was made before it booked that row.
+        let is_backdated = Some(transfer.value_date) <= self.get_exported_day();
+        request.value_date.get_or_insert(if is_backdated {
+            to_civil_date(transfer.credit.day)
+        } else {
+            transfer.value_date
+        });
         // On another trustline the same numbers are other documents.
         if transfer.trustline_id == self.view.id {
             if request.invoices.is_empty() {

@@ -208,3 +208,18 @@ fn asks_about_rows_that_only_their_amount_or_bank_reference_identifies() {
         ("in another format", &format!("import 6 2: 6,Corner Bakery,200,A; import 6: {second}"), "800/800"),
     ]);
 }
+
+#[test]
+#[rustfmt::skip]
+fn books_money_that_is_entered_by_hand_exactly_once() {
+    assert_scenarios("invoice INV-1 400; invoice INV-2 1000", &[
+        ("11506: typed twice", "pay P 400 INV-1; pay Q 400 INV-1 fails same money", "1000/1000"),
+        ("typed and recorded", "pay P 400 INV-1; import: 9,Corner Bakery,400,INV-1; record fails same money; dismiss", "1000/1000"),
+        ("confirmed", "pay P 400 INV-1; pay! Q 400 INV-1", "600/600"),
+        ("instalments", "pay P 500 INV-2; pay Q 500 INV-2", "400/400"),
+    ]);
+    let row = "Booking date,Value date,Name,Amount,Text\n2027-01-07,2027-01-06,Holding,600,INV-1";
+    assert_scenarios("empty-export 6; empty-export 6 @2; source bank 7; invoice INV-1 1000; invoice INV-2 600 @2", &[
+        ("12112: valued within the export", &format!("import 7 7: {row}; move 600 @2; open INV-2 0 @2; dismiss"), "1000/0"),
+    ]);
+}
