@@ -189,11 +189,14 @@ impl TrustlineState {
         };
         self.check_rules(entry)?;
         let quota = self.quota.charge_entry(entry, &self.parties[entry.get_author()])?;
-        let old_balance = self.balance;
+        let (old_balance, old_credit_dates) = (self.balance, self.items.last_credit_dates);
         let old_rules = std::mem::replace(&mut self.min_rules, entry.rules.into());
         let applied = self.apply_operation(entry, history).inspect_err(|_| self.min_rules = old_rules)?;
         if old_rules < MinRules::Version10 && entry.rules >= EntryRules::Version10 {
             self.get_allocator(entry, history).convert_old_decreases();
+        }
+        if old_rules < MinRules::Version11 && entry.rules >= EntryRules::Version11 {
+            self.get_allocator(entry, history).mark_earlier_payments(old_credit_dates);
         }
         let can_set_off = !self.has_version_7_rules()
             && self.get_set_off_terms().is_enabled

@@ -171,7 +171,9 @@ impl Allocator<'_> {
         let Some(account) = account.filter(|_| !self.author.is_scan_quota_used(today)) else { return };
         let is_attested = |day: Date| day.add_days(MAX_POSTED_AGE_DAYS) < date;
         if account.pending_counts[debtor] > 0 {
-            self.end_own_debits(creditor, date.add_days(-MAX_POSTED_AGE_DAYS - 1));
+            self.end_own_debits(creditor, date.add_days(-MAX_POSTED_AGE_DAYS - 1), |allocator, record| {
+                allocator.rules < EntryRules::Version11 || allocator.take_entered_payments(creditor, &record.credit)
+            });
         }
         if self.items.excess_holds[creditor].0 > 0 {
             self.scan_rows(Queue::Announcements(creditor), |allocator, Position { sequence, .. }, row| {
@@ -183,13 +185,13 @@ impl Allocator<'_> {
         }
     }
 
-    /// Ends the debtor's own debits on the account of `creditor` whose day is at most `last_day`. Before version 11 the
-    /// rows of later days count as scanned too.
-    pub(super) fn end_own_debits(&mut self, creditor: Side, last_day: Date) {
+    /// Ends the debtor's own debits on the account of `creditor` whose day is at most `last_day`, if `may_end` agrees.
+    /// Before version 11 the rows of later days count as scanned too.
+    fn end_own_debits(&mut self, creditor: Side, last_day: Date, may_end: impl Fn(&mut Self, &PendingRecord) -> bool) {
         let end_debit = |allocator: &mut Self, _, row: Row| {
             let record = row.into_pending_record().filter(|record| record.get_issuer() != creditor);
             record
-                .filter(|record| record.credit.day <= last_day)
+                .filter(|record| record.credit.day <= last_day && may_end(allocator, record))
                 .inspect(|record| allocator.end_covered_record(record));
         };
         if self.rules < EntryRules::Version11 {
@@ -198,9 +200,20 @@ impl Allocator<'_> {
         let mut from = Position::MIN;
         while let Some((position, row)) = self.read_rows(Queue::Pending(creditor), from, 1).pop()
             && position.rank <= last_day.0
+            && self.allows_optional_scan()
         {
             from = position.get_next();
             end_debit(self, position, row);
+        }
+    }
+
+    /// Ends the debtor's own debits that its list of payables through `listed_day` has, if no posted day can. The list
+    /// bounds their invoices from here on, so the trustline must have each of those.
+    pub(super) fn end_listed_debits(&mut self, creditor: Side, listed_day: Date) {
+        if self.items.get_account_mut(creditor).never_posts_days() {
+            self.end_own_debits(creditor, listed_day.add_days(MAX_TRANSFER_DAYS - 1), |allocator, record| {
+                record.names.iter().all(|&(position, _)| allocator.find_named_invoice(creditor, position).is_some())
+            });
         }
     }
 

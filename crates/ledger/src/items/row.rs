@@ -60,6 +60,8 @@ pub enum Queue {
     Corrected(Side),
     /// The invoices that a row of the debtor's incomplete list bounds, by the day of its import.
     PayableCaps(Side),
+    /// Without a posted day: the payments that no ended debit of the debtor has taken, by date.
+    Entered(Side),
 }
 
 impl Queue {
@@ -96,6 +98,7 @@ impl Queue {
             Self::Unlisted(creditor) => (18, creditor),
             Self::Corrected(creditor) => (19, creditor),
             Self::PayableCaps(creditor) => (20, creditor),
+            Self::Entered(creditor) => (21, creditor),
         };
         kind * 2 + creditor as u8
     }
@@ -167,6 +170,10 @@ pub enum Row {
     Corrected(SavedInvoice),
     /// A row of [`Queue::PayableCaps`], whose position has all of its content.
     PayableCap,
+    /// What is left of the payments of one day, with or without a value date.
+    Entered(Amount),
+    /// The date of the last credit from before version 11.
+    EnteredThrough(Date),
 }
 
 impl Row {

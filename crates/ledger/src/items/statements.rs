@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::account::MAX_TRANSFER_DAYS;
 use super::{Allocator, Item, ItemEvent, Position, Queue, Row, SavedInvoice, Total, take_amount};
 use crate::{Amount, EntryRules, Exclusion, Side, Source, StatementHeader, StatementRow};
 
@@ -103,10 +102,9 @@ impl Allocator<'_> {
         let account = self.items.get_account_mut(creditor);
         (account.statements[creditor.get_opposite()], account.payables_credit) = (Some(header), statement.credit);
         self.review_own_debits(creditor);
-        // The list has the debtor's own reports of its earlier days, and bounds their invoices from here on.
         let ends_reports = self.rules >= EntryRules::Version11;
         if ends_reports {
-            self.end_own_debits(creditor, header.posted_through.add_days(MAX_TRANSFER_DAYS - 1));
+            self.end_listed_debits(creditor, header.posted_through);
         }
         let capped_sequences = self.review_payable_caps(creditor, header.posted_through);
         let unlisted_amounts = self.review_unlisted_amounts(creditor, header.posted_through);

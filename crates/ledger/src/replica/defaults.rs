@@ -47,16 +47,8 @@ impl Replica {
                 document.body =
                     DocumentBody::Transfer { amount, invoices, announcement, value_date: document.get_date() };
             }
-            DocumentBody::Transfer { announcement, .. } => {
-                let key = DocumentKey {
-                    issuer: self.side,
-                    kind: DocumentKind::PendingCredit,
-                    number: document.number.clone(),
-                };
-                // The owner has decided about the bank row that this records, so an ended announcement suggests no duplicate.
-                announcement.take_if(|number| {
-                    effects.find_document(self.connection.link, &key).is_some() && !self.is_announced(number, effects)
-                });
+            DocumentBody::Transfer { .. } if self.is_synced() => {
+                self.get_latest_state().drop_ended_announcement(self.side, document, &mut self.get_history(effects))
             }
             // An opening may have been built before the log had returned from the peer.
             DocumentBody::Amend(settings) if self.is_synced() && settings.contains(&Setting::Open) => {
@@ -65,13 +57,6 @@ impl Replica {
             _ => {}
         }
         Ok(())
-    }
-
-    /// Returns whether the peer's announcement with `number` is open, or may be in entries that this end lacks.
-    fn is_announced(&self, number: &str, effects: &dyn Effects) -> bool {
-        let key = DocumentKey { issuer: self.side.get_opposite(), kind: DocumentKind::Release, number: number.into() };
-        let amount = self.get_latest_state().get_hold_amount(key.issuer, number, &mut self.get_history(effects));
-        !self.is_synced() || (amount > Amount::ZERO && effects.find_document(self.connection.link, &key).is_none())
     }
 
     /// Adapts the `settings` of the opening with `number` to a side that the synced log has already. That side gets none

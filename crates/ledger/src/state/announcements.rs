@@ -3,7 +3,9 @@
 use super::documents::DocumentRules;
 use super::{Rejection, TrustlineState};
 use crate::history::Observed;
-use crate::{Amount, Cause, Entry, EntryRules, History, HoldReason, Side};
+use crate::{
+    Amount, Cause, Document, DocumentBody, DocumentKey, DocumentKind, Entry, EntryRules, History, HoldReason, Side,
+};
 
 impl TrustlineState {
     /// Returns what the invoices of `creditor` leave for a new announcement, after the open ones and the account's credit.
@@ -12,6 +14,20 @@ impl TrustlineState {
         let invoices = self.get_claims(creditor) - self.items.credit[creditor.get_opposite()].get_amount();
         let mut allocator = self.get_allocator(entry, history);
         invoices - allocator.get_unlifted_credit(creditor) - allocator.sum_announced_parts(creditor)
+    }
+
+    /// Removes the name of an announcement that has ended from the payment `document` of `issuer`, if that records a pending
+    /// credit. Its owner has then decided about that money, so it is no duplicate of the payment that ended the announcement.
+    pub fn drop_ended_announcement(&self, issuer: Side, document: &mut Document, history: &mut dyn History) {
+        let Some(release_key) = document.get_implied_release_key(issuer) else { return };
+        let pending_key = DocumentKey { issuer, kind: DocumentKind::PendingCredit, number: document.number.clone() };
+        if let DocumentBody::Transfer { announcement, .. } = &mut document.body
+            && history.find_document(&pending_key).is_some()
+            && (history.find_document(&release_key).is_some()
+                || self.get_hold_amount(release_key.issuer, &release_key.number, history) == Amount::ZERO)
+        {
+            *announcement = None;
+        }
     }
 
     /// Returns the claims of `creditor` that the final set-off of a lift pays, clearable or not.

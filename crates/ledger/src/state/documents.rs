@@ -180,6 +180,10 @@ impl DocumentRules<'_> {
         };
         let creditor = self.issuer;
         attested_date.into_iter().for_each(|date| self.get_allocator().end_old_reports(creditor, date));
+        if self.entry.rules >= EntryRules::Version11 && attested_date.is_some() {
+            let has_value_date = self.document.get_date().is_some();
+            self.get_allocator().add_entered_payment(creditor, amount, date, has_value_date);
+        }
         Ok(())
     }
 

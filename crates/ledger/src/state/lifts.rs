@@ -6,8 +6,8 @@ use super::{Applied, Provisional, Rejection, TrustlineState};
 use crate::items::Total;
 use crate::validation::validate_amount;
 use crate::{
-    Amount, Direction, Entry, EntryRules, History, LiftId, MAX_HOP_COUNT, Outcome, Reserve, Settle, Side, Sides, Time,
-    Verdict,
+    Amount, Direction, Entry, EntryRules, History, LiftId, MAX_HOP_COUNT, Outcome, Reserve, Settle, Side, Sides,
+    Source, Time, Verdict,
 };
 
 /// The most reservations that one upstream end may keep open on a trustline.
@@ -149,6 +149,16 @@ impl TrustlineState {
         }))
     }
 
+    /// Returns the credit of `debtor` that its locked reservations keep from paying invoices. An abort lets it pay them.
+    pub(super) fn get_reserved_credit(&self, debtor: Side) -> Amount {
+        let creditor = debtor.get_opposite();
+        let credit = self.items.credit[creditor].get_amount();
+        if credit == Amount::ZERO || !self.has_version_11_rules() || self.items.get_source(creditor) != Source::Typed {
+            return Amount::ZERO;
+        }
+        credit.min(self.get_lifted_claims(creditor) - self.get_provisional_amount(creditor))
+    }
+
     /// Returns the capacity, and the provisional amount of `upstream` that a cancel takes back first.
     fn compute_capacity(&self, upstream: Side, now: Time) -> (LiftCapacity, Amount) {
         if !self.get_set_off_terms().is_enabled || self.has_version_1_rules() {
@@ -163,6 +173,7 @@ impl TrustlineState {
         let restorable = if may_restore { provisional.get_restorable_amount(now) } else { Amount::ZERO };
         let uncovered = (provisional.get_amount() - own_clearable).clamp(Amount::ZERO, restorable);
         // What the two firms owe each other is left to a bilateral set-off.
+        let other_clearable = other_clearable - self.get_reserved_credit(downstream);
         let spare = (other_clearable - other_lifted - (own_clearable - own_lifted).max(Amount::ZERO)).max(Amount::ZERO);
         let receivable = -debt - self.get_over_limit_amount(upstream).max(Amount::ZERO);
         let room = self.get_limit(upstream) - debt - reserved.unlocked;

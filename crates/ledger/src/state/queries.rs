@@ -83,16 +83,6 @@ impl TrustlineState {
         (amount - self.get_lifted_claims(debtor) - self.get_reserved_credit(debtor)).max(Amount::ZERO)
     }
 
-    /// Returns the credit of `debtor` that its locked reservations keep from paying invoices. An abort lets it pay them.
-    fn get_reserved_credit(&self, debtor: Side) -> Amount {
-        let creditor = debtor.get_opposite();
-        let credit = self.items.credit[creditor].get_amount();
-        if credit == Amount::ZERO || !self.has_version_11_rules() || self.items.get_source(creditor) != Source::Typed {
-            return Amount::ZERO;
-        }
-        credit.min(self.get_lifted_claims(creditor) - self.get_provisional_amount(creditor))
-    }
-
     /// Splits the debt of `debtor` at `now` into the clearable amount and the causes of the rest.
     pub fn explain_debt(&self, debtor: Side, now: Time) -> DebtBreakdown {
         let (creditor, debt) = (debtor.get_opposite(), self.get_debt(debtor).max(Amount::ZERO));

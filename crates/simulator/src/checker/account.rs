@@ -105,7 +105,10 @@ impl Account {
         let unreserved = self.lifts.sum_unreserved(upstream, None);
         let uncovered = (unreserved - self.sum_clearable(upstream)).clamp(0, restorable);
         let room = self.get_limit(upstream) - exposure - self.lifts.sum_reserved(upstream, true);
-        let net_clearable = (self.sum_unlifted(downstream) - self.sum_unlifted(upstream)).max(0);
+        // If a reservation of the debtor's credit aborts, that credit pays invoices.
+        let reserved = self.lifts.sum_lifted(upstream) - self.lifts.sum_provisional(upstream);
+        let reserved_credit = if self.is_version_11() { self.items[downstream].sum_credits().min(reserved) } else { 0 };
+        let net_clearable = (self.sum_unlifted(downstream) - reserved_credit - self.sum_unlifted(upstream)).max(0);
         let cancel = (net_clearable + uncovered).min(-exposure - self.get_excess_debt(upstream)).min(room).max(0);
         let net_provisional = unreserved - self.lifts.sum_lifted(downstream);
         let restore = (net_provisional.min(room) - cancel).clamp(0, restorable - uncovered.min(cancel));

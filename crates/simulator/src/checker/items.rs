@@ -68,6 +68,10 @@ impl OpenItems {
         self.open.values().map(|item| item.remainder).sum::<i128>() - self.sum_free_amounts(|item| !item.is_immature)
     }
 
+    pub fn sum_credits(&self) -> i128 {
+        self.open.iter().take_while(|(key, _)| key.0.is_none()).map(|(_, item)| item.remainder).sum()
+    }
+
     /// Returns what a set-off may pay.
     pub fn sum_mature_amounts(&self) -> i128 {
         let mature_amount = self.sum_free_amounts(|item| !item.is_immature);

@@ -205,7 +205,8 @@ impl MemoryBackend {
         if earlier.is_some_and(|earlier| Submission::from(document.clone()).is_repeat_of(&earlier.document)) {
             return Ok(DocumentState::AlreadySaved);
         }
-        let logged = state.compress_statement(issuer, &document, store.get_mut());
+        let mut logged = state.compress_statement(issuer, &document, store.get_mut());
+        state.drop_ended_announcement(issuer, &mut logged, store.get_mut());
         match self.append_entry(link, issuer, Operation::Document(logged)) {
             Err(Rejection::Blocked) => {
                 assert!(!self.links[link].secrets.is_empty(), "{document:?} is blocked without a reservation");

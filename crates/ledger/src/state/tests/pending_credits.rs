@@ -152,8 +152,10 @@ fn own_debit_keeps_its_invoice_out_of_set_offs_whatever_the_creditor_posts() {
 
 #[test]
 fn debtor_report_on_a_typed_account_lasts_until_a_credit_of_20_days_later() {
-    for report in [build_pending(OwnDebit, 100, 105, &["A"]), build_hold(100, HoldReason::Payment, &["A"])] {
-        let mut log = Log::new_version_7();
+    // Version 11 ends a debit only once payments can have its money.
+    let debit = (build_pending(OwnDebit, 100, 105, &["A"]), EntryRules::Version10);
+    for (report, rules) in [debit, (build_hold(100, HoldReason::Payment, &["A"]), EntryRules::LATEST)] {
+        let mut log = Log::with_rules(rules);
         ["A", "B", "C"].into_iter().for_each(|number| _ = log.issue_invoice(SELLER, number, 100).unwrap());
         log.issue_valid(BUYER, report);
         log.issue_valid(SELLER, build_credit_note(100, Some("A")));
@@ -175,6 +177,8 @@ fn expired_debit_still_bounds_its_invoice() {
     let mut log = Log::new_version_7();
     ["A", "B"].into_iter().for_each(|number| _ = log.issue_invoice(SELLER, number, 100).unwrap());
     log.issue_valid(BUYER, build_pending(OwnDebit, 100, 100, &["B"]));
+    log.issue_invoice(SELLER, "C", 100).unwrap();
+    log.issue_valid(SELLER, build_payment(100, &["C"], None));
     log.set_day(115);
     log.issue_valid(SELLER, build_payment(10, &["A"], None));
     assert_eq!(log.list_causes(), [(Cause::NotPayable, 100)]);

@@ -337,6 +337,36 @@ fn own_debit_ends_by_the_list_of_payables_and_by_no_credit_note() {
 }
 
 #[test]
+fn later_payment_ends_only_the_debits_whose_money_can_be_entered() {
+    // The day and the value day of a payment after two debits of 100 on day 100, and the debits that stay open.
+    let cases = [(101, None, 1), (140, None, 1), (140, Some(102), 1), (110, Some(110), 2), (150, None, 2)];
+    for (day, value_day, expected_count) in cases {
+        let mut log = create_one_way_log();
+        (0..2).for_each(|_| log.issue_valid(BUYER, build_pending(100, 105, &[], CreditOrigin::OwnDebit)));
+        for (day, value_day) in [(day, value_day), (170, None), (171, None)] {
+            log.set_day(day);
+            let (amount, value_date) = (Amount(100), value_day.map(Date));
+            log.issue_valid(
+                SELLER,
+                DocumentBody::Transfer { amount, invoices: Vec::new(), announcement: None, value_date },
+            );
+        }
+        assert_eq!(log.get_seller_account().pending_count, expected_count, "{day} {value_day:?}");
+    }
+}
+
+#[test]
+fn debit_of_a_payment_from_before_the_upgrade_ends_as_before() {
+    let mut log = Log::with_rules(EntryRules::Version10);
+    log.issue_valid(SELLER, build_transfer(100, &[], None));
+    log.rules = EntryRules::Version11;
+    log.issue_valid(BUYER, build_pending(100, 105, &[], CreditOrigin::OwnDebit));
+    log.set_day(120);
+    log.issue_valid(SELLER, build_transfer(1, &[], None));
+    assert_eq!(log.get_seller_account().pending_count, 0);
+}
+
+#[test]
 fn list_of_payables_ends_the_double_deduction_of_an_announced_debit() {
     let mut log = create_one_way_log();
     log.issue_document(BUYER, "P", build_hold(100, HoldReason::Payment, &["A"])).unwrap();
