@@ -165,3 +165,27 @@ fn partners_on_other_machines_replace_holders_on_the_same_one() {
     let has_segments = simulation.get_disk(2).get_records().keys().any(|key| key.starts_with(&prefix));
     assert!(has_segments, "a former holder has discarded the record before its successor had it");
 }
+
+/// Only holder 1 answers, over a slow link. The owner confirms while both ends have new invoices.
+#[test]
+fn confirmation_lets_no_new_entry_pass_those_of_a_holder_that_has_answered() {
+    let mut simulation = build_network(0);
+    simulation.run_for(2 * LOG_UPLOAD_DELAY);
+    let backups = [OWNER, CUSTOMER].map(|firm| (firm, simulation.take_backup(firm)));
+    stop_firms(&mut simulation, &[THIEF], DAY);
+    simulation.start_fault(FaultKind::CutLink(CUSTOMER, 1), DAY);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("saved", CENT)), SAVED);
+    simulation.run_for(2 * LOG_UPLOAD_DELAY);
+    stop_firms(&mut simulation, &[2, 3], DAY);
+    simulation.set_extra_delay([OWNER, 1], SECOND / 2);
+    for (firm, backup) in backups {
+        simulation.start_fault(FaultKind::Crash(firm, CrashKind::OldDisk(backup)), SECOND);
+    }
+    simulation.start_fault(FaultKind::CutLink(OWNER, CUSTOMER), 30 * SECOND);
+    simulation.run_for(2 * MINUTE);
+    assert_eq!(simulation.post_document(CUSTOMER, OWNER, build_invoice("new", CENT)), QUEUED);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("last", CENT)), QUEUED);
+    simulation.confirm_restore(OWNER);
+    simulation.run_for(HOUR);
+    assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER).first().map(String::as_str), Some("saved"));
+}

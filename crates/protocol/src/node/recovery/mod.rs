@@ -246,7 +246,12 @@ impl Node {
             let confirmed_at = now.shift(self.wall_clock_offset);
             self.write_value(CONFIRMED_AT_KEY.into(), &confirmed_at);
             (self.recovery.confirmed_at, self.recovery.needs_review) = (Some(confirmed_at), true);
-            self.open_gate(now);
+            // The entries of a holder that has answered must precede those that the peers would now add.
+            if self.is_download_awaited() && self.recovery.gate != Gate::Open {
+                self.recovery.gate = Gate::Overdue;
+            } else {
+                self.open_gate(now);
+            }
         }
     }
 
@@ -459,6 +464,11 @@ impl Node {
         self.leave_restored_mode(now);
     }
 
+    fn is_download_awaited(&self) -> bool {
+        let find_download = |link| self.recovery.sessions.get(&link)?.download.as_deref();
+        self.list_holders().into_iter().filter_map(find_download).any(Download::is_awaited)
+    }
+
     /// Opens the gate and ends restored mode, as far as the holders' answers allow.
     fn review_answers(&mut self, now: Time) {
         let holders = self.list_holders();
@@ -466,8 +476,7 @@ impl Node {
         // Half would not do: the block of one of two holders reaches only the other.
         let has_quorum = 2 * answers.len() > holders.len() || holders.is_empty();
         let has_all_answers = !holders.is_empty() && answers.len() == holders.len();
-        let mut downloads = holders.iter().filter_map(|link| self.recovery.sessions.get(link)?.download.as_ref());
-        if self.recovery.unapplied_count > 0 || downloads.any(|download| download.is_awaited()) {
+        if self.recovery.unapplied_count > 0 || self.is_download_awaited() {
             return;
         }
         if has_all_answers || (self.recovery.gate == Gate::Overdue && (has_quorum || !self.is_restored())) {
