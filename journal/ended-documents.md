@@ -46,9 +46,9 @@ Two absent holders stopped all later documents of a trustline ([7751](bugs/7751.
 
 | Later document | Rule | Why |
 |---|---|---|
-| An invoice | Passes. After a rejection it waits | Its order decides only which document a limit refuses |
+| An invoice | Passes if it fits the current and each waiting limit together with the waiting invoices ([9502](bugs/9502.md)) | Its order then decides nothing |
 | An imported invoice behind a statement | Waits | The statement lacks it, and would end it |
-| Any document behind a lower limit, other tighter terms or a closure | Waits, at both ends | The owner has forbidden it before it was issued |
+| Any document behind set-off terms or a closure | Waits, at both ends | The owner has forbidden it before it was issued |
 | The peer's documents behind any change of terms | Wait | Otherwise an invoice that needs a higher limit is refused, as in the first version |
 | Every other document | Waits, and invoices pass it | Its amount or its effect may depend on the earlier ones. A waiting hold or payment stops set-offs as before |
 

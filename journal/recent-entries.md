@@ -14,3 +14,21 @@ Entries reached the holders every five minutes. One lost host destroys both ends
 
 Entries wait 2 s, so that a burst shares one segment. A holder gets none of its own trustline that way, because it loses those with the record. More than 160 entries of one
 trustline go to the logs at once, behind their signed head. Beyond the quota only the head is sent.
+
+## Cost
+Real processes of a debug build on a busy machine. A hub holds the records of 40 firms, which save 240 invoices among themselves in 30 s, so far apart that no two share a segment.
+That is the worst case. The control has no holders, as release 0.5.0 had none to serve between its uploads. Each figure is one run.
+
+| | With holders | Control |
+|---|---|---|
+| The hub's transactions | 423, 430, 414 | 0, 0, 0 |
+| The hub's CPU (s) | 0.28, 0.22, 0.32 | 0.01, 0.01, 0.01 |
+| The hub's added bytes | 185 KB, 185 KB, 184 KB | 0 |
+| One firm's transactions | 24, 24, 36 | 24, 24, 24 |
+| Median latency of an invoice (ms) | 12.2, 5.0, 16.5 | 5.1, 11.4, 11.9 |
+
+So a holder pays up to one transaction, 0.6 ms and 385 bytes for each owner every 2 s, and up to 64 KiB plus a snapshot's size for each owner until the next snapshot.
+The latencies show only the machine's noise. The effect on the time that a large network needs to clear was not measured.
+
+## Wrong guess
+A confirmation opened the gate while the entries of the only answering holder still waited for the others, so a new entry could pass them. The gate now waits for that download.

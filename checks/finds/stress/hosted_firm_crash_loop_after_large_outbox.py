@@ -1,4 +1,3 @@
-# Expected failure: bug 11106
 # Not in CI: it takes minutes or gigabytes
 """A hosted firm queues 100,000 invoices, the documented maximum, for each of its offline customers until it reaches its 1,024 MB. It then aborts
 in every start, because a start loads all outboxes, so nothing is ever sent, listed or withdrawn although all customers are back (H4, L1, L7)."""
