@@ -9,7 +9,7 @@ use sinbrook_simulator::simulator::{CrashKind, FaultKind, Options, Reply, Simula
 use crate::invariants::REST_TIMEOUT;
 use crate::recovery::{
     CENT, CUSTOMER, HOLDERS, OWNER, THIEF, block_key, build_network, list_invoices, queue_invoice_to_absent_customer,
-    restart_without_two_holders, stop_firms, withdraw_document,
+    stop_firms, withdraw_document,
 };
 use crate::support::{DAY, HOUR, LIMIT, LONG_OUTAGE, MINUTE, QUEUED, Ring, SAVED, SECOND, SimulationExt};
 
@@ -124,25 +124,25 @@ fn confirmation_covers_no_document_that_the_owner_has_not_seen() {
     }
 }
 
-/// The owner and some holders return to backups of one moment. The others have the withdrawal, and answer late.
+/// The owner and some holders are restored from backups of one moment. The others have the withdrawal, and answer late.
 #[test]
 fn holders_that_have_lost_their_disks_with_the_owner_vouch_for_nothing() {
-    for lost_count in [2, 3] {
+    for (lost_count, has_stale_holder) in [(3, false), (2, false), (1, true)] {
         let mut simulation = build_network_without_customer();
         queue_invoice(&mut simulation, "A", CENT);
-        let firms = [OWNER].into_iter().chain(HOLDERS).take(1 + lost_count);
-        let backups = Vec::from_iter(firms.map(|firm| (firm, simulation.take_backup(firm))));
+        let firms = Vec::from_iter([OWNER].into_iter().chain(HOLDERS).take(1 + lost_count));
+        let backups = Vec::from_iter(firms.iter().map(|&firm| (firm, simulation.take_backup(firm))));
+        has_stale_holder.then(|| stop_firms(&mut simulation, &[2], MINUTE));
         withdraw_document(&mut simulation, CUSTOMER, "A");
-        for &(firm, _) in &backups {
-            let peer = if firm == OWNER { THIEF } else { firm % CUSTOMER + 1 };
-            assert_eq!(simulation.post_document(firm, peer, build_invoice("proof", CENT)), SAVED);
-        }
         simulation.run_for(3 * SECOND);
-        stop_firms(&mut simulation, &HOLDERS[lost_count..], 3 * HOUR);
+        stop_firms(&mut simulation, &HOLDERS[lost_count + usize::from(has_stale_holder)..], 3 * HOUR);
         for (firm, backup) in backups {
-            let kind = if firm == OWNER { CrashKind::OldDisk(backup) } else { CrashKind::EmptyDisk };
-            simulation.start_fault(FaultKind::Crash(firm, kind), SECOND);
+            simulation.start_fault(FaultKind::Partition([firm].into()), 10 * SECOND);
+            simulation.start_fault(FaultKind::Crash(firm, CrashKind::OldDisk(backup)), SECOND);
         }
+        simulation.run_for(5 * SECOND);
+        let now = simulation.get_time();
+        firms.into_iter().for_each(|firm| simulation.update_node(firm, |node| node.enter_restored_mode(now)));
         simulation.run_for(DAY);
         assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER), [""; 0], "{lost_count} lost holders");
     }
@@ -228,14 +228,22 @@ fn refusal_that_waits_for_the_holders_takes_no_later_submission_with_it() {
 /// The owner is killed after the peer has saved an invoice that has passed the waiting documents.
 #[test]
 fn crash_refuses_no_credit_note_whose_invoice_waits_before_it() {
-    let body = DocumentBody::CreditNote { amount: CENT, invoice: Some("queued".into()), issue_date: None };
-    let mut simulation = restart_without_two_holders(&[Document { number: "credit".into(), body }]);
-    simulation.withhold_messages(CUSTOMER, |peer, message| peer == OWNER && matches!(message, Message::Ledger(_)));
-    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("new", CENT)), QUEUED);
-    simulation.set_interceptor(CUSTOMER, None);
-    crash_owner(&mut simulation, CrashKind::Kill);
-    simulation.run_for(15 * DAY);
-    assert_eq!(list_outcomes(&mut simulation), [vec!["new", "queued"], vec![]]);
+    let body = DocumentBody::CreditNote { amount: CENT, invoice: Some("A".into()), issue_date: None };
+    for seed in 0..4 {
+        let (mut simulation, credit_note) = (build_network(seed), Document { number: "C".into(), body: body.clone() });
+        stop_firms(&mut simulation, &[CUSTOMER], MINUTE);
+        simulation.run_for(10 * SECOND);
+        queue_invoice(&mut simulation, "A", CENT);
+        assert_eq!(simulation.post_document(OWNER, CUSTOMER, credit_note), QUEUED);
+        stop_firms(&mut simulation, &[1, 2], HOUR);
+        crash_owner(&mut simulation, CrashKind::Kill);
+        simulation.run_for(2 * MINUTE);
+        simulation.withhold_messages(CUSTOMER, |peer, message| peer == OWNER && matches!(message, Message::Ledger(_)));
+        assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("new", CENT)), QUEUED);
+        simulation.set_interceptor(CUSTOMER, None);
+        crash_owner(&mut simulation, CrashKind::Kill);
+        assert_eq!(list_outcomes(&mut simulation), [vec!["new", "A"], vec![]], "seed {seed}");
+    }
 }
 
 #[test]
@@ -267,7 +275,8 @@ fn split_report_outlasts_the_disk() {
     simulation.run_for(4 * LONG_OUTAGE);
     let list_splits = |simulation: &Simulation, firm| {
         let find_peer = |edge: Option<SplitEdge>| Some(simulation.get_node(firm)?.get_trustline(edge?.link).id);
-        let describe_split = |split: &Split| (split.lift_id, [split.upstream, split.downstream].map(find_peer));
+        let describe_split =
+            |split: &Split| (split.lift_id, split.detected_at, [split.upstream, split.downstream].map(find_peer));
         Vec::from_iter(simulation.get_disk(firm).get_splits().map(describe_split))
     };
     let firm = (0..6).find(|&firm| !list_splits(simulation, firm).is_empty()).expect("the lift is split");

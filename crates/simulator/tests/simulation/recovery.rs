@@ -225,7 +225,7 @@ fn rollback_does_not_undo_a_withdrawal_that_replaced_holders_have() {
 }
 
 /// Restarts the owner of a queued invoice and of `documents`, while two holders are off for two weeks.
-pub fn restart_without_two_holders(documents: &[Document]) -> Simulation {
+fn restart_without_two_holders(documents: &[Document]) -> Simulation {
     let mut simulation = queue_invoice_to_absent_customer();
     for document in documents {
         assert_eq!(simulation.post_document(OWNER, CUSTOMER, document.clone()), QUEUED);

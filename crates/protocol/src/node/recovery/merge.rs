@@ -41,10 +41,13 @@ pub(super) fn is_report(record: &Record) -> bool {
 }
 
 impl Node {
-    /// Reports `split` to the owner, also after the loss of the disk.
-    pub(in crate::node) fn record_split(&mut self, split: Split) {
+    /// Reports `split` to the owner, also after the loss of the disk. A catch-up of both logs finds it again, which keeps
+    /// its first time.
+    pub(in crate::node) fn record_split(&mut self, mut split: Split) {
         if self.recovery.key.is_some() {
             let prefix = format_setting_key(SPLIT_SECTION, "");
+            let known = self.find_value::<StoredSplit>(&format!("{prefix}{}", split.lift_id));
+            split.detected_at = known.map_or(split.detected_at, |(known, _)| known.detected_at.min(split.detected_at));
             let mut earlier = self.effects.archive.read_records(&prefix, &get_prefix_end(&prefix), usize::MAX);
             earlier.sort_by_key(|record| record.stamp);
             earlier.into_iter().rev().skip(MAX_SPLIT_COUNT - 1).for_each(|record| self.delete_records(record.key));
@@ -62,7 +65,8 @@ impl Node {
         let mut reports = Vec::from_iter(records.iter_mut().flat_map(|record| std::mem::take(&mut record.reports)));
         reports.sort_by(|first, second| (&first.key, second.stamp).cmp(&(&second.key, first.stamp)));
         reports.dedup_by(|second, first| first.key == second.key);
-        reports.retain(|report| self.find_record(&report.key).is_none_or(|own| own.stamp < report.stamp));
+        let is_new = |report: &Record| self.find_record(&report.key).is_none_or(|own| own.stamp < report.stamp);
+        reports.retain(|report| parse_ending_key(&report.key).is_none() || is_new(report));
         let endings = self.load_endings(&reports);
         self.apply_endings(&endings);
         self.restore_reports(reports);
@@ -118,15 +122,15 @@ impl Node {
                 {
                     refusals.insert((link, hash_number(&document)), Refusal { link, document, rejection, refused_at });
                 }
+                self.effects.write(Write::MergeRecord(report.into()));
             } else if let Ok((mut split, peer_keys)) = wire::decode::<StoredSplit>(value) {
                 for (edge, peer_key) in [&mut split.upstream, &mut split.downstream].into_iter().zip(peer_keys) {
                     if let Some((edge, peer_key)) = edge.as_mut().zip(peer_key) {
                         edge.link = self.restore_trustline(peer_key, None);
                     }
                 }
-                self.effects.write(Write::Split(split.into()));
+                self.record_split(split);
             }
-            self.effects.write(Write::MergeRecord(report.into()));
         }
         let mut refusals = Vec::from_iter(refusals.into_values());
         refusals.sort_by_key(|refusal| refusal.refused_at);

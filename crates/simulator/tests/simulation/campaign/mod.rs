@@ -458,10 +458,10 @@ fn proposal_after_idle_days_and_a_restart_with_a_slow_clock_cause_no_violation()
     Scenario::new(14_006_880, NetworkSize::Small, WORKING_WEEK, 1).run().unwrap();
 }
 
+/// It has shown bug 9602 under an earlier schedule of uploads.
 #[test]
-#[should_panic(expected = "bug 9602: late commit")]
-fn lift_that_a_duplicate_instance_has_unlocked_does_not_commit() {
-    Scenario::new(22_005_816, NetworkSize::Small, WORKING_WEEK, 1).run().expect("bug 9602");
+fn regression_seed_of_a_duplicate_instance_breaks_no_promise() {
+    Scenario::new(22_005_816, NetworkSize::Small, WORKING_WEEK, 1).run().unwrap();
 }
 
 #[test]
