@@ -235,13 +235,13 @@ fn crash_refuses_no_credit_note_whose_invoice_waits_before_it() {
         simulation.run_for(10 * SECOND);
         queue_invoice(&mut simulation, "A", CENT);
         assert_eq!(simulation.post_document(OWNER, CUSTOMER, credit_note), QUEUED);
-        stop_firms(&mut simulation, &[1, 2], HOUR);
+        stop_firms(&mut simulation, &[1, 2], 3 * MINUTE);
         crash_owner(&mut simulation, CrashKind::Kill);
         simulation.run_for(2 * MINUTE);
         simulation.withhold_messages(CUSTOMER, |peer, message| peer == OWNER && matches!(message, Message::Ledger(_)));
         assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("new", CENT)), QUEUED);
         simulation.set_interceptor(CUSTOMER, None);
-        crash_owner(&mut simulation, CrashKind::Kill);
+        stop_firms(&mut simulation, &[OWNER], 5 * MINUTE);
         assert_eq!(list_outcomes(&mut simulation), [vec!["new", "A"], vec![]], "seed {seed}");
     }
 }

@@ -174,8 +174,10 @@ fn confirmation_lets_no_new_entry_pass_those_of_a_holder_that_has_answered() {
     let backups = [OWNER, CUSTOMER].map(|firm| (firm, simulation.take_backup(firm)));
     stop_firms(&mut simulation, &[THIEF], DAY);
     simulation.start_fault(FaultKind::CutLink(CUSTOMER, 1), DAY);
-    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("saved", CENT)), SAVED);
-    simulation.run_for(2 * LOG_UPLOAD_DELAY);
+    for (number, delay) in [("early", 2 * LOG_UPLOAD_DELAY), ("recent", 3 * SECOND)] {
+        assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice(number, CENT)), SAVED);
+        simulation.run_for(delay);
+    }
     stop_firms(&mut simulation, &[2, 3], DAY);
     simulation.set_extra_delay([OWNER, 1], SECOND / 2);
     for (firm, backup) in backups {
@@ -187,5 +189,5 @@ fn confirmation_lets_no_new_entry_pass_those_of_a_holder_that_has_answered() {
     assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("last", CENT)), QUEUED);
     simulation.confirm_restore(OWNER);
     simulation.run_for(HOUR);
-    assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER).first().map(String::as_str), Some("saved"));
+    assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER)[..2], ["early", "recent"]);
 }
