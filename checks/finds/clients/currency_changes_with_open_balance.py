@@ -1,4 +1,3 @@
-# Expected failure: bug 11216
 """A EUR firm that owes 1,000.00 fails to open a trustline with a USD firm, and then sets currency to USD in config.toml. The node
 starts although the EUR trustline is open and has a balance, and shows that debt as 0.00 or in USD."""
 
@@ -17,9 +16,11 @@ def send_opening(node, peer):
 
 def add_usd_partner(network, firm):
     """Add USD firms until one of them has written its opening first, which depends on the order of the keys."""
-    for index in range(40):
+    for index in range(400):
         partner = network.add_node(f"usd{index}")
         partner.create_directory()
+        if partner.key > firm.key:
+            continue
         set_config_value(partner, "currency", '"USD"')
         partner.start_process()
         send_opening(partner, firm)
@@ -33,8 +34,9 @@ def run_scenario(options):
     with Network(2, options.base_port) as network:
         network.create_nodes()
         network.open_trustlines([(0, 1)])
-        firm, _supplier = network.nodes
-        require_success(network.post_document(1, 0, "invoice", "1", 100_000))
+        supplier, customer = sorted((0, 1), key=lambda index: network.nodes[index].key)
+        firm = network.nodes[customer]
+        require_success(network.post_document(supplier, customer, "invoice", "1", 100_000))
         if not options.control:
             add_usd_partner(network, firm)
         firm.stop_process()

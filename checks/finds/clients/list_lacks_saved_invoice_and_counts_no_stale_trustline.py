@@ -1,4 +1,3 @@
-# Expected failure: bug 11220
 """A link fails between an invoice's `saved` and its last acknowledgement. The customer's trustline is not `synced` and its list lacks
 the invoice, but `stale_trustline_count` is 0."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 11218
 """A firm changes its name and registration number by PUT /v1/profile while its side of a trustline is closed, and reopens it. The
 peer keeps the old details, also for new invoices, until the firm's next restart."""
 

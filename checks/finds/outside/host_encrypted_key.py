@@ -1,4 +1,3 @@
-# Expected failure: bug 10720
 """The error of `host init` names an encrypted key as its cause."""
 
 import driver

@@ -1,4 +1,3 @@
-# Expected failure: bug 11112
 """Three loops of 400 billion on one day make a trustline's provisional amount exceed one trillion. Each command that names that firm then
 fails with "unexpected response", also `invoice`, `finalize` and `block` (A8, X9, O9)."""
 

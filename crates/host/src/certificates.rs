@@ -75,6 +75,9 @@ pub fn build_config(key: CertifiedKey, protocol: &[u8]) -> anyhow::Result<Arc<Se
 pub fn load_files(certificate_path: &Path, key_path: &Path) -> anyhow::Result<Arc<ServerConfig>> {
     let chain = CertificateDer::pem_file_iter(certificate_path).and_then(Iterator::collect);
     let chain = chain.with_context(|| format!("cannot read the certificate {}", certificate_path.display()))?;
+    if std::fs::read_to_string(key_path).is_ok_and(|text| text.contains("ENCRYPTED")) {
+        anyhow::bail!("the private key {} is encrypted; remove its passphrase with `openssl pkey`", key_path.display());
+    }
     let key = PrivateKeyDer::from_pem_file(key_path);
     let key = key.with_context(|| format!("cannot read the private key {}", key_path.display()))?;
     let describe_mismatch = || format!("{} has no certificate for {}", certificate_path.display(), key_path.display());

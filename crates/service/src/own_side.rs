@@ -101,7 +101,7 @@ fn list_outdated_links(node: &Node, profile: &Profile) -> impl Iterator<Item = L
     node.iter_links().filter(move |&link| {
         let trustline = node.get_trustline(link);
         let party = &trustline.record.state.parties[trustline.side];
-        party.is_open && party.profile != *profile
+        party.is_open && party.profile != *profile && node.find_other_currency(link).is_none()
     })
 }
 

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::node::PeerClearing;
-use sinbrook_protocol::{Node, Signer, TrustlineId};
+use sinbrook_protocol::{LinkId, Node, Signer, TrustlineId};
 use sinbrook_reports::attention::{self, AttentionFilter, AttentionItem, NodeStatus};
 use sinbrook_reports::{Cursor, LedgerReader, LinkStatus, Page, PeerOutage, ReportError, Snapshot, Trustline};
 use sinbrook_store::database::Reader;
@@ -18,7 +18,8 @@ pub struct CheckedPage<T> {
     #[serde(flatten)]
     pub(crate) page: T,
     /// The number of covered trustlines that have not compared their log with the peer's since this node started.
-    /// After a restore from an old backup they may lack entries.
+    /// After a restore from an old backup they may lack entries. It includes those that have lost their connection while
+    /// an entry awaited its acknowledgement.
     stale_trustline_count: usize,
 }
 
@@ -33,14 +34,15 @@ impl Service {
         let (cursor, limit) = (page.parse_cursor()?, page.get_limit()?);
         let local_settings = self.local_settings.get();
         let count_stale_trustlines = move |node: &Node| {
-            let views = node.iter_links().map(|link| node.get_trustline(link));
-            let covered = views.filter(|view| !view.has_caught_up && trustline_id.is_none_or(|id| id == view.id));
-            covered
-                .filter(|view| !local_settings.write_offs.contains_key(&view.id))
-                .map(|view| {
-                    LinkStatus::from_view(view, node.find_link(view.id).is_some_and(|link| node.is_log_current(link)))
-                })
-                .filter(|status| status.is_stale)
+            let is_stale = |&link: &LinkId| {
+                let view = node.get_trustline(link);
+                trustline_id.is_none_or(|id| id == view.id)
+                    && !local_settings.write_offs.contains_key(&view.id)
+                    && (!view.is_synced && node.has_unconfirmed_entries(link)
+                        || !view.has_caught_up && LinkStatus::from_view(view, node.is_log_current(link)).is_stale)
+            };
+            node.iter_links()
+                .filter(is_stale)
                 .count()
                 .max((trustline_id.is_none() && node.iter_links().next().is_none() && may_lack_trustlines(node)).into())
         };

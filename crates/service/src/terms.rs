@@ -137,8 +137,19 @@ impl Service {
 
     /// Reopens or closes this firm's side of trustline `id`.
     pub async fn set_side_open(&self, id: TrustlineId, is_open: bool) -> Result<Receipt, ServiceError> {
-        let body = if is_open { DocumentBody::Amend(vec![Setting::Open]) } else { DocumentBody::Close };
-        self.submit_change(id, |_, _| body).await
+        let profile = self.config.get_profile();
+        let build_reopening = move |node: &Node, link| {
+            // A closed side gets no announcement of a new profile.
+            let party = build_own_party(node, link);
+            let is_outdated =
+                party.has_opened() && party.profile.currency == profile.currency && party.profile != profile;
+            let profile_settings = profile.into_settings().into_iter().filter(|_| is_outdated);
+            DocumentBody::Amend([Setting::Open].into_iter().chain(profile_settings).collect())
+        };
+        match is_open {
+            true => self.submit_change(id, build_reopening).await,
+            false => self.submit_change(id, |_, _| DocumentBody::Close).await,
+        }
     }
 
     /// Makes the provisional amount of trustline `id` a final set-off.

@@ -61,6 +61,7 @@ pub struct TrustlineClearing {
     /// The start of the next batch, or when the next invoice matures.
     pub until: Option<Timestamp>,
     /// The debt that takes part in clearing now.
+    #[serde(deserialize_with = "Amount::deserialize_total")]
     pub amount: Amount,
 }
 

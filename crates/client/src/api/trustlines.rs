@@ -32,11 +32,12 @@ pub struct Trustline {
     /// The `host:port` in the peer's profile, or else the address that the user gave.
     pub peer_address: Option<String>,
     /// Positive if the peer owes this firm.
+    #[serde(deserialize_with = "Amount::deserialize_total")]
     pub balance: Amount,
     /// What lifts have taken off `balance`, and a later lift may restore until it is final. Positive if that was the
     /// peer's debt.
     #[schema(required)]
-    #[serde(default)]
+    #[serde(default, deserialize_with = "Amount::deserialize_total")]
     pub provisional: Amount,
     /// When the oldest part of it becomes final, at the first connection from then on.
     pub cut_off: Option<jiff::Timestamp>,
@@ -116,9 +117,11 @@ pub struct TrustlineSide {
     #[serde(deserialize_with = "Amount::deserialize_total")]
     pub held: Amount,
     /// The unheld part of the firm's debt that is too recent or not due under the set-off terms.
+    #[serde(deserialize_with = "Amount::deserialize_total")]
     pub immature: Amount,
     /// The part of the firm's debt that a new lift may cancel. It is zero while the trustline's clearing state is
     /// `written_off`, `key_blocked`, `other_currency`, `peer_paused` or `other_version`.
+    #[serde(deserialize_with = "Amount::deserialize_total")]
     pub clearable: Amount,
     /// When the firm allows set-offs.
     pub set_off: SetOffControl,

@@ -15,15 +15,13 @@ impl Node {
         self.links[link.get_index()].replica.find_other_currency(&self.effects)
     }
 
-    /// Returns the currency of a trustline that is open or has a balance, if no trustline has that of the node.
+    /// Returns the currency of a trustline that is open or has a balance, if no such trustline has that of the node.
     pub fn find_replaced_currency(&self) -> Option<String> {
-        if self.links.iter().any(|link| link.replica.get_currency() == self.effects.currency.as_deref()) {
-            return None;
-        }
         let is_in_use = |link: &LinkId| {
             let view = self.get_trustline(*link);
             view.record.state.is_open() || view.record.state.get_debt(view.side) != Amount::ZERO
         };
-        self.iter_links().filter(is_in_use).find_map(|link| self.find_other_currency(link)).map(String::from)
+        let currencies = self.iter_links().filter(is_in_use).map(|link| self.find_other_currency(link));
+        currencies.collect::<Option<Vec<_>>>()?.first().map(|&currency| currency.into())
     }
 }

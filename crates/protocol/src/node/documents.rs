@@ -43,6 +43,12 @@ impl Node {
         self.links[link.get_index()].replica.is_log_complete()
     }
 
+    /// Returns whether the peer of `link` may show entries as saved that this sequencer has not seen acknowledged.
+    pub fn has_unconfirmed_entries(&self, link: LinkId) -> bool {
+        let replica = &self.links[link.get_index()].replica;
+        replica.get_latest_state().head != replica.record.state.head
+    }
+
     /// See [`Replica::store_documents`](sinbrook_ledger::Replica::store_documents).
     pub fn store_documents(&mut self, link: LinkId) {
         self.links[link.get_index()].replica.store_documents(&mut self.effects);
