@@ -1,4 +1,3 @@
-# Expected failure: bug 12219
 """A clerk gets 403 for `PUT /v1/source`, but its first attested complete import changes the firm's source to `books`, after which typed
 payments are no longer booked. In the control the owner has chosen `typed`."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 12214
 """Another program polls ledger.sqlite with a SELECT, which the manual allows, while `PUT /v1/profile` restarts the node. The node exits with
 "the ledger is corrupt", and tells its owner to move the intact ledger away. It is a race, so the script restarts for up to --seconds."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 12217
 """A restored node writes the summary that is due by its backup at once, from the backup's logs, and stores that as its progress. The bills
 that were set off earlier on that day are then in no summary, although the holder is online and returns both them and the true progress."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 12218
 """The owner deletes a webhook after the last backup. After `restore` the node reports to it again while it waits for its holder."""
 
 import argparse

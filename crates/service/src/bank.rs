@@ -20,6 +20,7 @@ use sinbrook_store::transfer_archive::read_known_rows;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{AccountView, Service, ServiceError};
+use crate::gate::STALE_LOG_CAUSE;
 
 /// What the owner states about bank statements.
 #[derive(Clone, Debug, Default, Deserialize, IntoParams)]
@@ -150,6 +151,9 @@ impl Service {
         }?;
         let (mut views, mut result) = (self.read_accounts().await, PostedDay::default());
         views.retain(|view| matches!(view.get_source(), (Source::Typed, old_day) if old_day < Some(day)));
+        let stale_ids = self.list_stale_trustlines().await;
+        let stale_views = views.extract_if(.., |view| stale_ids.contains(&view.id));
+        result.refusals.extend(stale_views.map(|view| format!("{}: {STALE_LOG_CAUSE}", view.peer_name)));
         self.ask_about_unbooked_credits(views.clone(), day).await?;
         let documents = Vec::from_iter(views.iter().map(|view| (view.link, build_posted_through(day, None))));
         for (view, state) in views.iter().zip(self.submit_plan(guard, documents).await?) {
@@ -168,6 +172,13 @@ impl Service {
         views: Vec<AccountView>,
         day: Date,
     ) -> Result<(), ServiceError> {
+        let stale_ids = self.list_stale_trustlines().await;
+        if let Some(view) = views.iter().find(|view| stale_ids.contains(&view.id)) {
+            return Err(ServiceError::new(
+                crate::ErrorCode::CatchingUp,
+                format!("{}: {STALE_LOG_CAUSE}", view.peer_name),
+            ));
+        }
         let plan_questions = move |ledger: &_| {
             let mut questions = Vec::new();
             for view in &views {

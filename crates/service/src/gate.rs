@@ -3,6 +3,7 @@
 //! Each route passes it unless the server lists that as exempt, and so does each task that writes a setting into the logs.
 //! See `journal/stale-state.md`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -18,6 +19,10 @@ const HOLDER_TIMEOUT: Duration = Duration::from_secs(5);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const START_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const RESTORE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Why no day is attested on one of [`Service::list_stale_trustlines`].
+pub(crate) const STALE_LOG_CAUSE: &str =
+    "this node was restored, and may lack credits of that trustline; repeat this once that firm has been online";
 
 /// What the node knows about the age of its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,6 +122,26 @@ impl Service {
         while self.read_freshness().await == Freshness::Restored {
             tokio::time::sleep(RESTORE_POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns the trustlines that have not caught up since a loss, except blocked and written-off ones, which may never.
+    pub(crate) async fn list_stale_trustlines(&self) -> BTreeSet<TrustlineId> {
+        let local_settings = self.local_settings.get();
+        let list_ids = move |node: &Node| {
+            let views = node.iter_links().filter(|&link| node.has_lost_disk(link)).map(|link| node.get_trustline(link));
+            let ids = views.filter(|view| !view.is_blocked).map(|view| view.id);
+            ids.filter(|id| !local_settings.write_offs.contains_key(id)).collect()
+        };
+        self.engine.read_uncommitted(list_ids).await
+    }
+
+    /// Returns whether the node is restored, and has holders that may yet return its record.
+    pub(crate) async fn is_awaiting_record(&self) -> bool {
+        let is_waiting = |node: &Node| {
+            let status = node.is_restored().then(|| node.get_recovery_status());
+            status.is_some_and(|status| status.is_waiting && !status.holders.is_empty())
+        };
+        self.engine.read_uncommitted(is_waiting).await
     }
 
     /// Returns once a peer has admitted this process, or the first dial of each has failed. A copy of a running node

@@ -110,13 +110,9 @@ impl Service {
 
     /// Fails if a token or a name that the node does not know may be in the record that it waits for.
     async fn check_recovered_logins(&self) -> Result<(), ServiceError> {
-        let is_waiting = |node: &Node| {
-            let status = node.is_restored().then(|| node.get_recovery_status());
-            status.is_some_and(|status| status.is_waiting && !status.holders.is_empty())
-        };
         let message = "the node has lost data, and knows its earlier logins only once a partner has returned its record; \
                        until then only the recovery phrase and the tokens in config.toml work";
-        match self.engine.read_uncommitted(is_waiting).await {
+        match self.is_awaiting_record().await {
             true => Err(ServiceError::new(ErrorCode::CatchingUp, message)),
             false => Ok(()),
         }

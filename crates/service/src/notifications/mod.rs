@@ -110,7 +110,13 @@ impl Service {
         for channel in self.local_settings.get().notification_channels.clone().into_values() {
             let service = self.clone();
             tasks.spawn(async move {
+                service.wait_for_holders().await;
                 loop {
+                    // The owner may have deleted the channel since. The record's arrival starts these tasks again.
+                    if service.is_awaiting_record().await {
+                        tokio::time::sleep(CHECK_INTERVAL).await;
+                        continue;
+                    }
                     let is_delivered = service.check_channel(&channel).await.is_ok();
                     tokio::time::sleep(if is_delivered { CHECK_INTERVAL } else { RETRY_DELAY }).await;
                 }
@@ -159,7 +165,9 @@ impl Service {
     async fn send_summary(&self, channel: &NotificationChannel, progress: &mut Progress) -> Result<(), ServiceError> {
         let (books, now) = (self.books.clone(), read_wall_clock());
         let start = progress.summarized_at.unwrap_or(now - Duration::from_hours(24));
-        if get_first_provisional_date(start) >= get_first_provisional_date(now) {
+        if get_first_provisional_date(start) >= get_first_provisional_date(now)
+            || self.read_freshness().await == crate::Freshness::Restored
+        {
             return Ok(());
         }
         let list_bills =

@@ -356,3 +356,20 @@ fn acceptance_of_a_backup_waits_until_a_holder_has_told_whether_it_has_ended() {
     wait_until("an offer is refused", || inviter.read_log().contains("cannot offer an invitation"));
     assert_eq!(node.get_status().trustline_count + inviter.get_status().trustline_count, 0);
 }
+
+#[test]
+fn no_day_is_attested_on_a_log_that_has_not_caught_up_since_a_restore() {
+    let mut firms = Firms::launch();
+    let backup = write_backup(&firms.mill);
+    firms.customer.stop(Signal::TERM);
+    firms.restore_without_holder(&backup);
+    firms.start_holder();
+    let arguments = ["source", "bank", "--from", &format_day(0)];
+    assert!(firms.mill.run_failing(&arguments).contains("Customer: this node was restored"));
+    let output = firms.mill.build_command(&["posted-through", &format_day(-1)]).output().unwrap();
+    assert!(format!("{output:?}").contains("Customer: this node was restored"), "{output:?}");
+    assert_eq!(firms.mill.get_trustline(firms.trustline).unwrap().pending_count, 0);
+    firms.customer.start();
+    wait_for_agreement(&firms.mill, &firms.customer, firms.trustline);
+    firms.mill.run_json(&arguments);
+}

@@ -41,9 +41,12 @@ pub(super) fn open_read_only(data_directory: &Path) -> Result<(Connection, i32),
 /// program leaves it so only with all checksums written, so it fills in the missing ones exactly then.
 pub(super) fn open_ledger(data_directory: &Path, flags: OpenFlags) -> Result<Connection, StoreError> {
     let path = data_directory.join(LEDGER_FILE_NAME);
-    if !get_wal_path(data_directory).metadata().is_ok_and(|metadata| metadata.len() > 0) {
-        fill_checksums(&path, TrustedPages::Checkpointed)?;
+    let has_wal = || get_wal_path(data_directory).metadata().is_ok_and(|metadata| metadata.len() > 0);
+    // Only the lock of an open connection keeps that SQLite from closing the ledger, so the second test counts.
+    if let Some(result) = has_wal().then(|| open_database(&path, flags)).filter(|_| has_wal()) {
+        return Ok(result?);
     }
+    fill_checksums(&path, TrustedPages::Checkpointed)?;
     Ok(open_database(&path, flags)?)
 }
 

@@ -10,7 +10,7 @@ use futures_util::StreamExt;
 use serde::Deserialize;
 use sinbrook_client::api::{Batch, ErrorBody};
 use sinbrook_formats::import::{
-    ConfirmedLayouts, FormatOptions, ImportError, MAX_FILE_BYTES, ParsedFile, check_document_count,
+    ConfirmedLayouts, FileSide, FormatOptions, ImportError, MAX_FILE_BYTES, ParsedFile, check_document_count,
     check_shared_columns, parse_file,
 };
 use sinbrook_reconciliation::import::{ImportOptions, ImportReport};
@@ -99,10 +99,12 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
     responses((status = 200, body = ImportReport), ImportRefusal))]
 async fn post_import(
     State(state): State<AppState>,
+    access: Access,
     ImportParameters { dry_run, format, options }: ImportParameters,
     body: Body,
 ) -> Result<Response, ApiError> {
     let file = parse_body(&state, body, format, |bytes, format| Ok(parse_file(bytes, format)?)).await?;
+    check_source_choice(&state, &access, std::slice::from_ref(&file), &options).await?;
     let mut reports = state.service.import_files(vec![file], options, dry_run).await?;
     // A long report would hold up the thread that serves all requests.
     Ok(state.service.run_file_task(move || Json(reports.pop()).into_response()).await?)
@@ -118,13 +120,35 @@ async fn post_import(
     responses((status = 200, body = Batch<ImportReport>), ImportRefusal))]
 async fn post_imports(
     State(state): State<AppState>,
+    access: Access,
     Query(file_sizes): Query<FileSizesQuery>,
     ImportParameters { dry_run, format, options }: ImportParameters,
     body: Body,
 ) -> Result<Response, ApiError> {
     let files = parse_body(&state, body, format, move |bytes, format| parse_files(bytes, &file_sizes, format)).await?;
+    check_source_choice(&state, &access, &files, &options).await?;
     let items = state.service.import_files(files, options, dry_run).await?;
     Ok(state.service.run_file_task(move || Json(Batch { items }).into_response()).await?)
+}
+
+/// Fails if importing `files` would choose the firm's source, unless the caller is an owner.
+async fn check_source_choice(
+    state: &AppState,
+    access: &Access,
+    files: &[ParsedFile],
+    options: &ImportOptions,
+) -> Result<(), ServiceError> {
+    let has_export = files.iter().any(|file| !file.is_e_invoice() && file.get_side() == FileSide::Receivables);
+    if options.complete
+        && options.posted_through.is_some()
+        && has_export
+        && !state.service.get_source().await?.is_chosen
+    {
+        access
+            .caller
+            .require_role(Role::Owner, "to choose the source books, as the first attested complete export does")?;
+    }
+    Ok(())
 }
 
 /// Get the confirmed layouts of CSV files
