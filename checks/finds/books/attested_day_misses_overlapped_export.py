@@ -1,4 +1,3 @@
-# Expected failure: bug 10538
 """A bookkeeper writes a longer export that it never books, then books a shorter one, and attests that one by its last day. The shorter export has recorded
 no entries, so the complete import deducts its set-off again. The control has no longer export."""
 

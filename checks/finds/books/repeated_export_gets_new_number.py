@@ -1,4 +1,3 @@
-# Expected failure: bug 10527
 """An export is made after a restart while one partner is offline. Its repeat after that partner has connected has the same rows under a new number.
 The control has no offline partner."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10518
 """A written-off customer's provisional amount is exported after a restart, and the customer returns. A repeat of that export then takes the reversal,
 so the next period's export has the set-off again without it. The control has no restart."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10527
 """A QuickBooks export books a set-off to a supplier. After the firm's first invoice to that supplier, a repeat has the same number but another Name.
 The control issues no such invoice."""
 

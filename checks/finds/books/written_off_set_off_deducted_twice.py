@@ -1,4 +1,3 @@
-# Expected failure: bug 10524
 """A customer is written off with a provisional amount, which the supplier exports, books and attests. When the customer returns, the cut-off
 deducts that set-off again from other invoices. The control keeps the customer online."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10211
 """The owner confirms a restore while the holder is off, and exports the next day under a number that the lost run has used. When the holder
 returns, the lost run's later export follows it in the list, so booked set-offs count as unbooked and are deducted again."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10205
 # Not in CI: it needs release 0.4.0
 """The upgrade turns all exports of release 0.4.0 into one that ends with the last. `--set-offs-through` with the end of an earlier export
 then means "no set-off", so the first complete import deducts the booked set-offs again."""

@@ -1,5 +1,6 @@
 //! When the books catch up: before each read, and in the background once their file exists.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
@@ -120,17 +121,21 @@ impl ReportDatabase {
         }
         let fields =
             json!({"export_times": local_settings.export_times, "export_closings": local_settings.export_closings});
-        serde_json::from_value::<LegacyExports>(fields)?.convert_exports(snapshot)
+        let converted = serde_json::from_value::<LegacyExports>(fields)?.convert_exports(snapshot)?.0;
+        // A holder may have returned later exports to a node with a backup of that release.
+        let mut exports = BTreeMap::from_iter(converted.into_iter().map(|export| (export.get_id(), export)));
+        exports.extend(local_settings.set_off_exports.clone());
+        Ok(SetOffExports(exports.into_values().collect()))
     }
 
-    /// Stores `exports`, which continue those of [`Self::read_exports`].
+    /// Stores `exports`, which continue those of [`Self::read_exports`]. It keeps any that a holder has returned since.
     pub async fn save_exports(&self, exports: SetOffExports) -> Result<(), ConfigError> {
-        let replace_exports = move |local_settings: &mut LocalSettings| {
-            local_settings.set_off_exports = exports.0.into_iter().map(|export| (export.number, export)).collect();
+        let add_exports = move |local_settings: &mut LocalSettings| {
+            local_settings.set_off_exports.extend(exports.0.into_iter().map(|export| (export.get_id(), export)));
             (local_settings.export_times, local_settings.export_closings) = Default::default();
             Ok(())
         };
-        self.local_settings.update::<_, ConfigError>(replace_exports).await?;
+        self.local_settings.update::<_, ConfigError>(add_exports).await?;
         self.engine.store_decisions().await;
         Ok(())
     }

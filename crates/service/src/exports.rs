@@ -6,7 +6,9 @@ use serde::Deserialize;
 use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
 use sinbrook_protocol::{Signer, TrustlineId};
 use sinbrook_reports::cleared::{Interval, list_cleared};
-use sinbrook_reports::exports::{EarlierSetOffs, ExportOptions, ExportRequest, ExportSummary, SetOffExports};
+use sinbrook_reports::exports::{
+    BookedExports, BookedSetOffs, EarlierSetOffs, ExportOptions, ExportRequest, ExportSummary, SetOffExports,
+};
 use sinbrook_reports::journal::write_journal;
 use sinbrook_reports::notices::get_first_provisional_date;
 use sinbrook_reports::statement::{Evidence, Format, Statement, StatementKind, StatementScope};
@@ -56,6 +58,18 @@ impl Service {
         .await
     }
 
+    /// Returns the set-offs of the `booked` exports.
+    pub(crate) async fn read_booked_set_offs(&self, booked: BookedExports) -> Result<BookedSetOffs, ServiceError> {
+        let BookedExports::ThroughDay(day) = booked else {
+            return Ok(self.read_set_off_exports().await?.resolve_booked(booked)?);
+        };
+        let (books, times) = (self.books.clone(), (read_wall_clock(), self.local_settings.get().confirmed_restore));
+        self.read_ledger(move |ledger| {
+            Ok(books.run_query(ledger, |snapshot| books.read_exports(snapshot)?.resolve_day(snapshot, day, times))?)
+        })
+        .await
+    }
+
     /// Fails with [`ErrorCode::Implausible`] if an export of `period` would share days with another that it does not repeat.
     pub async fn check_export_overlap(&self, query: &ExportQuery, period: Period) -> Result<(), ServiceError> {
         let is_overlap = |old: &ExportSummary| {
@@ -64,8 +78,9 @@ impl Service {
                 && period.from.is_none_or(|from| from <= old.to)
                 && period.to.is_none_or(|to| old.from <= Some(to))
         };
+        let exports = self.read_set_off_exports().await?;
         let Some(ExportSummary { number, to, .. }) =
-            self.read_set_off_exports().await?.list_summaries().find(is_overlap)
+            exports.list_summaries().find(is_overlap).filter(|_| !exports.is_gap(period))
         else {
             return Ok(());
         };

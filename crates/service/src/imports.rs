@@ -70,7 +70,7 @@ impl Service {
     ) -> Result<Vec<ImportReport>, ServiceError> {
         let guard = self.start_plan().await;
         options.has_collected_all = self.local_settings.get().collects_all_customers;
-        let context = self.read_import_context(&options).await?;
+        let context = self.read_import_context(&mut options).await?;
         let (old_source, collects_all) = (context.firm.source, options.collects_all_customers());
         let data_directory = self.data_directory.clone();
         let build_plan = move || -> Result<_, ServiceError> {
@@ -146,7 +146,7 @@ impl Service {
         Ok(results)
     }
 
-    async fn read_import_context(self: &Arc<Self>, options: &ImportOptions) -> Result<ImportContext, ServiceError> {
+    async fn read_import_context(self: &Arc<Self>, options: &mut ImportOptions) -> Result<ImportContext, ServiceError> {
         let has_chosen_source = self.get_source().await?.is_chosen;
         let accounts = self.read_accounts().await;
         let (mut booked_export, mut booked_sequences) = Default::default();
@@ -156,13 +156,11 @@ impl Service {
                 return Err(ServiceError::invalid("a trustline was opened while the books were read"));
             }
             booked_sequences = sequences.clone();
+            options.assumed_payments = self.read_booked_set_offs(BookedExports::All).await?.assumed_payments;
         } else if options.complete || attested_exports.is_some() {
-            let exports = self.read_set_off_exports().await?;
-            let proposal =
-                exports.find_last().map_or(BookedExports::None, |export| BookedExports::Number(export.number));
-            let booked = exports.resolve_booked(attested_exports.unwrap_or(proposal)).map_err(ServiceError::invalid)?;
+            let booked = self.read_booked_set_offs(attested_exports.unwrap_or(BookedExports::All)).await?;
             booked_sequences = accounts.iter().map(|account| (account.id, booked.get_sequence(account.id))).collect();
-            booked_export = booked.last_export;
+            (booked_export, options.assumed_payments) = (booked.last_export, booked.assumed_payments);
         }
         let local_settings = self.local_settings.get();
         Ok(ImportContext {

@@ -6,7 +6,7 @@ use jiff::civil::Date;
 use serde::Deserialize;
 use sinbrook_formats::import::ImportError;
 use sinbrook_protocol::{Time, TrustlineId};
-use sinbrook_reports::exports::{BookedExports, ExportSummary};
+use sinbrook_reports::exports::{AssumedPayment, BookedExports, ExportSummary};
 use utoipa::IntoParams;
 
 use crate::payments::{AccountView, FirmView};
@@ -45,6 +45,9 @@ pub struct ImportOptions {
     /// In place of `set_offs_through`, the last booked entry of each trustline, as a connector has read it.
     #[serde(skip)]
     pub booked_sequences: Option<BTreeMap<TrustlineId, u64>>,
+    /// What the attested exports have booked beyond the logs.
+    #[serde(skip)]
+    pub assumed_payments: Vec<AssumedPayment>,
 }
 
 impl ImportOptions {

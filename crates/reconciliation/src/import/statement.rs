@@ -5,9 +5,12 @@ use std::collections::{BTreeMap, HashSet};
 use sinbrook_formats::calendar::{to_civil_date, to_protocol_date};
 use sinbrook_formats::import::item::ItemStatus;
 use sinbrook_formats::import::{FileSide, ImportError, ImportItem, ItemKind, ParsedFile};
+use sinbrook_formats::numbers::remove_year;
 use sinbrook_protocol::ledger::encoding::encode;
 use sinbrook_protocol::ledger::{DocumentKind, Rejection, Statement, StatementHeader, StatementRow};
 use sinbrook_protocol::{Amount, Digest};
+use sinbrook_reports::Direction;
+use sinbrook_reports::exports::AssumedPayment;
 
 use super::counterparties::LinkResult;
 use super::draft::AccountDraft;
@@ -108,11 +111,12 @@ impl Planner<'_> {
         }
         let e_invoices: Vec<_> = rows.iter().copied().filter(|row| row.is_e_invoice()).collect();
         account_rows.plan_rows(draft, &e_invoices, plan);
+        let credit = subtract_debits(Amount::sum_capped(items.credits.iter().copied()), rows, plan)?;
         let header = StatementHeader {
             list: side.get_list(),
             posted_through,
             set_offs_through: self.context.get_booked_sequence(account),
-            credit: subtract_debits(Amount::sum_capped(items.credits.iter().copied()), rows, plan)?,
+            credit: (credit - self.reverse_assumed_payments(draft, side, &mut items)).max(Amount::ZERO),
             next_payment_run: self
                 .options
                 .next_payment_run
@@ -139,6 +143,29 @@ impl Planner<'_> {
         let decrease = old_balance - draft.get_balance();
         plan.summary.concerns.extend(self.check_manual_netting(draft, header, decrease));
         Ok(has_items.then_some(stated_amount))
+    }
+
+    /// Adds the assumed payments of the account to the open amounts of `items`, because the log has them as provisional
+    /// or as a set-off that is not booked, and deducts them itself. Returns what they have paid of no invoice.
+    fn reverse_assumed_payments(&self, draft: &mut AccountDraft, side: FileSide, items: &mut StatedItems) -> Amount {
+        let direction = if side == FileSide::Receivables { Direction::Receivable } else { Direction::Payable };
+        let (account, creditor, mut rest) = ((draft.account.id, direction), draft.get_creditor(side), Amount::ZERO);
+        let mut payments = self.options.assumed_payments.clone();
+        payments.retain(|payment| (payment.trustline_id, payment.direction) == account);
+        let open_invoices = if payments.is_empty() { Vec::new() } else { draft.list_open_invoices(creditor) };
+        for AssumedPayment { document_number: number, amount, .. } in payments {
+            let open_invoice = open_invoices.iter().find(|saved| saved.number == number);
+            let open_invoice =
+                open_invoice.or_else(|| open_invoices.iter().find(|saved| remove_year(&saved.number) == number));
+            let find_closed = || draft.find_document(creditor, DocumentKind::Invoice, &number).map(SavedDocument::from);
+            match open_invoice.cloned().or_else(find_closed).filter(|_| amount > Amount::ZERO) {
+                Some(saved) => {
+                    items.invoices.entry(saved.number.clone()).or_insert((Amount::ZERO, Some(saved))).0 += amount
+                }
+                None => rest += amount,
+            }
+        }
+        rest
     }
 
     /// Plans the parts of a statement, unless it repeats the last one and changes nothing.

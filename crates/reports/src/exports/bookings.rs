@@ -12,7 +12,7 @@ use sinbrook_formats::calendar::to_civil_date;
 use sinbrook_protocol::{Amount, Date, Time, TrustlineId};
 
 use super::payments::PaymentReader;
-use super::{ExportPlan, SetOffExport, SetOffExports};
+use super::{ExportPlan, SetOffExport, SetOffExports, find_last_sequence};
 use crate::notices::{NoticeRow, format_notice_number, get_first_provisional_date, visit_notice_rows};
 use crate::{Direction, LedgerReader, Period, ReportError, Snapshot, Trustline};
 
@@ -97,9 +97,9 @@ impl SetOffExports {
         has_separate_lines: bool,
         now: Time,
     ) -> Result<BookingPlan, ReportError> {
+        self.check_gaps(None, Date(i32::MAX))?;
         let is_settled = |export: &&SetOffExport| !export.is_read_back || export.exported_at + READ_BACK_DURATION < now;
         let settled_exports = Vec::from_iter(self.0.iter().filter(is_settled));
-        let settled_sequences = BTreeMap::from_iter(settled_exports.iter().flat_map(|export| &export.sequences));
         let mut booked_parts = BTreeMap::<_, Vec<_>>::new();
         for line in booked {
             parse_reference(&line.reference)
@@ -110,13 +110,19 @@ impl SetOffExports {
             sequences: BTreeMap::new(),
             has_gap: false,
             bookings: Vec::new(),
-            export: ExportPlan { parts: Vec::new(), assumed_payments: Vec::new(), new_record: None, number: None },
+            export: ExportPlan {
+                parts: Vec::new(),
+                assumed_payments: Vec::new(),
+                new_record: None,
+                number: None,
+                exported_at: now,
+            },
             first_date: settled_exports.iter().map(|export| export.get_summary().to).max(),
         };
         let mut reader = PaymentReader::new(snapshot, ledger);
         for trustline in &snapshot.trustlines {
-            let (prefix, start) = (format_notice_number(trustline.id, ""), settled_sequences.get(&trustline.id));
-            let mut last_sequence = start.map_or(0, |sequence| **sequence);
+            let prefix = format_notice_number(trustline.id, "");
+            let mut last_sequence = find_last_sequence(settled_exports.iter().copied(), trustline.id);
             let parts = booked_parts.range((&*prefix, last_sequence + 1)..=(&*prefix, u64::MAX));
             let (mut parts, mut is_complete) = (parts.map(|((_, end), lines)| (*end, lines)).peekable(), true);
             plan.sequences.insert(trustline.id, last_sequence);
@@ -181,13 +187,12 @@ impl SetOffExports {
     /// Adds an export through the booked `sequences` if it would have a set-off, and returns whether it has. A later file
     /// then continues after it. With `is_read_back` the books can still contradict it.
     pub fn add_booked_export(&mut self, sequences: &BTreeMap<TrustlineId, u64>, is_read_back: bool, now: Time) -> bool {
-        let exported = BTreeMap::from_iter(self.0.iter().flat_map(|export| &export.sequences));
         let mut sequences = sequences.clone();
-        sequences.retain(|id, sequence| *sequence > exported.get(id).map_or(0, |last| **last));
+        sequences.retain(|id, sequence| *sequence > self.get_sequence(*id));
         let to = to_civil_date(Date(get_first_provisional_date(now).0 - 1));
         let from = self.find_last().and_then(|last| last.to.tomorrow().ok()).map(|from| from.min(to));
-        let (number, period, is_new) = (self.0.len() as u32 + 1, Period { from, to: Some(to) }, !sequences.is_empty());
-        let export = SetOffExport { number, period, exported_at: now, sequences, is_read_back, ..Default::default() };
+        let (period, is_new) = (Period { from, to: Some(to) }, !sequences.is_empty());
+        let export = SetOffExport { sequences, is_read_back, ..self.start_next_record(period, now) };
         self.0.extend(is_new.then_some(export));
         is_new
     }

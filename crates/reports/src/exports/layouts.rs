@@ -5,7 +5,7 @@ use std::io::Write;
 
 use serde::{Deserialize, Serialize};
 use sinbrook_formats::calendar::to_civil_date;
-use sinbrook_protocol::{Amount, LinkId};
+use sinbrook_protocol::{Amount, LinkId, Time};
 use utoipa::{IntoParams, ToSchema};
 
 use super::ExportPlan;
@@ -75,7 +75,7 @@ impl ExportPlan {
         let mut writer = csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(output);
         writer.write_record(options.layout.get_header().split(','))?;
         let customer_links = if options.layout == AccountingLayout::QuickBooks {
-            list_customer_links(snapshot)?
+            list_customer_links(snapshot, self.exported_at)?
         } else {
             HashSet::new()
         };
@@ -98,10 +98,10 @@ impl ExportPlan {
     }
 }
 
-/// Returns the trustlines on which this firm has issued an invoice.
-fn list_customer_links(snapshot: &Snapshot) -> rusqlite::Result<HashSet<u32>> {
-    let sql = "SELECT DISTINCT id >> 40 FROM items WHERE direction = 0 AND kind = 0";
-    snapshot.connection.prepare(sql)?.query_map([], |row| row.get(0))?.collect()
+/// Returns the trustlines on which this firm has issued an invoice by `time`.
+fn list_customer_links(snapshot: &Snapshot, time: Time) -> rusqlite::Result<HashSet<u32>> {
+    let sql = "SELECT DISTINCT id >> 40 FROM items WHERE direction = 0 AND kind = 0 AND booked_at <= ?";
+    snapshot.connection.prepare(sql)?.query_map([time.0], |row| row.get(0))?.collect()
 }
 
 impl AccountingLayout {

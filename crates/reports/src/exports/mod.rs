@@ -4,6 +4,7 @@
 //! after its day was exported gets a later *export date*, and one that the records cannot explain stops the next export.
 
 mod assumed;
+mod booked;
 mod bookings;
 mod layouts;
 mod legacy;
@@ -18,19 +19,26 @@ use sinbrook_formats::calendar::{to_civil_date, to_timestamp};
 use sinbrook_protocol::{Date, Time, TrustlineId};
 use utoipa::ToSchema;
 
+pub use self::booked::{AssumedPayment, BookedExports, BookedSetOffs};
 pub use self::bookings::{Booking, BookingLine, BookingPlan, parse_reference, sum_lines};
 pub use self::layouts::{AccountingLayout, ExportOptions};
 pub use self::legacy::LegacyExports;
 use self::payments::Payment;
 pub use self::plan::{EarlierSetOffs, ExportPlan, ExportRequest};
+use super::Period;
 use super::notices::get_first_provisional_date;
-use super::{Period, ReportError};
 
 /// The record of one export.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SetOffExport {
-    /// Its position among the firm's exports, from 1.
+    /// Unique, and increasing. It is 0 for the exports of releases up to 0.5.0.
+    #[serde(default)]
+    id: u64,
+    /// Counts the firm's exports from 1. A restored node may repeat the number of an export that a holder returns later.
     pub number: u32,
+    /// It has the rows and the number of an earlier export, and only closes more trustlines.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_repeat: bool,
     period: Period,
     exported_at: Time,
     /// The trustline, unless it covers all.
@@ -50,9 +58,15 @@ pub struct SetOffExport {
     /// A connector has booked it, and reads it back from the books.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_read_back: bool,
+    /// If it stands for the exports of release 0.4.0: the [`ExportDates::minimums`] within its period.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    legacy_minimums: BTreeMap<TrustlineId, Vec<(u64, Date)>>,
+    /// The first and the last day of each period with set-offs that those exports have skipped.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    legacy_gaps: BTreeMap<TrustlineId, Vec<[Date; 2]>>,
 }
 
-/// A firm's exports, ordered by number.
+/// A firm's exports, ordered by id.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct SetOffExports(pub Vec<SetOffExport>);
 
@@ -71,25 +85,6 @@ pub struct ExportSummary {
     pub trustline_id: Option<TrustlineId>,
 }
 
-/// The exports that the owner attests as booked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum BookedExports {
-    /// No set-off is booked.
-    None,
-    /// This export and all before it.
-    Number(u32),
-    /// The exports that end by this day.
-    ThroughDay(civil::Date),
-}
-
-/// The set-offs of some exports.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct BookedSetOffs {
-    /// The last of those exports.
-    pub last_export: Option<ExportSummary>,
-    sequences: BTreeMap<TrustlineId, u64>,
-}
-
 /// What the exports say about one trustline.
 #[derive(Debug, Default)]
 pub(super) struct ExportDates {
@@ -99,7 +94,20 @@ pub(super) struct ExportDates {
     minimums: Vec<(u64, Date)>,
 }
 
+fn find_last_sequence<'a>(exports: impl IntoIterator<Item = &'a SetOffExport>, id: TrustlineId) -> u64 {
+    exports.into_iter().filter_map(|export| export.sequences.get(&id).copied()).max().unwrap_or(0)
+}
+
 impl SetOffExport {
+    /// Returns the key of its setting.
+    pub fn get_id(&self) -> u64 {
+        self.id.max(self.number.into())
+    }
+
+    fn covers(&self, id: TrustlineId) -> bool {
+        self.trustline_id.is_none_or(|other| other == id)
+    }
+
     /// Returns whether it is the first export that has the set-off in entry `sequence` of trustline `id`, as its last.
     pub fn ends_with_set_off(&self, id: TrustlineId, sequence: u64) -> bool {
         self.sequences.get(&id) == Some(&sequence)
@@ -109,13 +117,6 @@ impl SetOffExport {
         let Self { number, period, exported_at, trustline_id, .. } = *self;
         let to = to_civil_date(period.get_dates()[1].min(exported_at.get_date()));
         ExportSummary { number, from: period.from, to, exported_at: to_timestamp(exported_at), trustline_id }
-    }
-}
-
-impl BookedSetOffs {
-    /// Returns the sequence number through which the set-offs of trustline `id` are booked.
-    pub fn get_sequence(&self, id: TrustlineId) -> u64 {
-        self.sequences.get(&id).copied().unwrap_or(0)
     }
 }
 
@@ -138,7 +139,7 @@ impl ExportDates {
 impl SetOffExports {
     /// Returns the exports, newest first.
     pub fn list_summaries(&self) -> impl Iterator<Item = ExportSummary> {
-        self.0.iter().rev().map(SetOffExport::get_summary)
+        self.0.iter().rev().filter(|export| !export.is_repeat).map(SetOffExport::get_summary)
     }
 
     /// Returns the newest export, which an import proposes as booked.
@@ -146,27 +147,17 @@ impl SetOffExports {
         self.list_summaries().next()
     }
 
-    /// Returns the set-offs of the `booked` exports.
-    pub fn resolve_booked(&self, booked: BookedExports) -> Result<BookedSetOffs, ReportError> {
-        let count = self.0.len();
-        let is_booked = |export: &&SetOffExport| match booked {
-            BookedExports::None => false,
-            BookedExports::Number(number) => export.number <= number,
-            BookedExports::ThroughDay(day) => export.get_summary().to <= day,
-        };
-        if let BookedExports::Number(number) = booked
-            && number as usize > count
-        {
-            return Err(ReportError::Invalid(format!(
-                "there is no export {number} of set-offs: this node has {count}"
-            )));
-        }
-        let mut result = BookedSetOffs::default();
-        for export in self.0.iter().filter(is_booked) {
-            result.last_export = Some(export.get_summary());
-            result.sequences.extend(&export.sequences);
-        }
-        Ok(result)
+    /// Returns the last set-off of trustline `id` that an export has.
+    pub fn get_sequence(&self, id: TrustlineId) -> u64 {
+        find_last_sequence(&self.0, id)
+    }
+
+    /// Returns the record that follows these, without set-offs. Its id also exceeds those of the exports that a restore
+    /// has lost, unless the clock is wrong.
+    fn start_next_record(&self, period: Period, now: Time) -> SetOffExport {
+        let id = self.0.last().map_or(0, SetOffExport::get_id).max(u32::MAX.into()).max(now.0.unsigned_abs()) + 1;
+        let number = self.0.iter().map(|export| export.number).max().unwrap_or(0) + 1;
+        SetOffExport { id, number, period, exported_at: now, ..SetOffExport::default() }
     }
 
     /// Returns the export dates of trustline `id` while the clock shows `now`.
@@ -174,13 +165,17 @@ impl SetOffExports {
         let mut dates = ExportDates::default();
         for (index, export) in self.0.iter().enumerate() {
             let [first_date, last_date] = export.period.get_dates();
-            if export.trustline_id.is_some_and(|other| other != id) {
+            if !export.covers(id) {
                 continue;
             }
             if export.has_earlier_set_offs {
                 dates.raise_minimum(first_date);
             }
-            dates.sequence = export.sequences.get(&id).copied().unwrap_or(dates.sequence);
+            for &(sequence, date) in export.legacy_minimums.get(&id).into_iter().flatten() {
+                dates.sequence = dates.sequence.max(sequence);
+                dates.raise_minimum(date);
+            }
+            dates.sequence = dates.sequence.max(find_last_sequence([export], id));
             // The next reading of the clock exposes one that was ahead.
             let next_time = self.0.get(index + 1).map_or(now, |next| next.exported_at);
             let has_ended = last_date < get_first_provisional_date(next_time.min(now));

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use serde::Deserialize;
 use sinbrook_formats::calendar::to_civil_date;
-use sinbrook_protocol::{Date, LinkId, TrustlineId};
+use sinbrook_protocol::{Date, LinkId, Time, TrustlineId};
 use utoipa::ToSchema;
 
 use super::payments::{Payment, PaymentReader};
-use super::{ExportDates, SetOffExport, SetOffExports};
+use super::{ExportDates, SetOffExport, SetOffExports, find_last_sequence};
 use crate::notices::{NoticeRow, get_first_provisional_date, visit_notice_rows};
 use crate::{ExportScope, LedgerReader, ReportError, Snapshot, Trustline};
 
@@ -43,6 +43,8 @@ pub struct ExportPlan {
     pub new_record: Option<SetOffExport>,
     /// The number of a recorded export.
     pub number: Option<u32>,
+    /// When the export was first made.
+    pub(super) exported_at: Time,
 }
 
 impl SetOffExports {
@@ -57,6 +59,10 @@ impl SetOffExports {
         let (mut record, mut parts) = (self.start_record(snapshot, scope, request), Vec::new());
         let [first_date, last_date] = scope.period.get_dates();
         let (mut reader, mut assumed_payments) = (PaymentReader::new(snapshot, ledger), Vec::new());
+        if request.is_recorded && request.earlier != Some(EarlierSetOffs::Skip) {
+            self.check_gaps(record.trustline_id, Date(first_date.0 - 1))?;
+        }
+        let mut last_sequences = Vec::new();
         for trustline in snapshot.trustlines.iter().filter(|trustline| scope.covers(trustline)) {
             let mut dates = self.get_dates(trustline.id, scope.now);
             if record.has_earlier_set_offs {
@@ -73,10 +79,14 @@ impl SetOffExports {
                 record.sequences.insert(trustline.id, last_sequence);
             }
             parts.extend_from_slice(covered);
-            // A repeat of an earlier period must not change.
+            last_sequences.extend(covered.last().map(|(_, part)| (trustline.id, part.get_last_sequence())));
+            // A repeat of an earlier period must not change, also if the trustline was stale then.
+            let is_repeat = !record.sequences.contains_key(&trustline.id)
+                && self.0.iter().any(|old| old.covers(trustline.id) && old.has_closed(last_date, scope.now));
             let first_date = dates.get_export_date(u64::MAX, first_date);
-            let is_new =
-                first_date <= last_date && self.list_assumed_payments(trustline).all(|old| old.date <= last_date);
+            let is_new = !is_repeat
+                && first_date <= last_date
+                && self.list_assumed_payments(trustline).all(|old| old.date <= last_date);
             let corrections = if is_new {
                 self.list_corrections(snapshot, &mut reader, trustline, [first_date, last_date])?
             } else {
@@ -88,12 +98,24 @@ impl SetOffExports {
             record.assumed_payments.extend((!corrections.is_empty()).then_some((trustline.id, corrections)));
         }
         parts.sort_by_key(|(date, part)| (*date, part.link));
-        let (new_record, number) = match self.0.iter().rfind(|old| record.is_repeat_of(old)) {
-            _ if !request.is_recorded => (None, None),
-            Some(old) => (None, Some(old.number)),
-            None => (Some(record.clone()), Some(record.number)),
-        };
-        Ok(ExportPlan { parts, assumed_payments, new_record, number })
+        let is_same_scope = |old: &SetOffExport| (old.period, old.trustline_id) == (record.period, record.trustline_id);
+        // The rows are the same unless another export has added to them since.
+        let repeated_index = self.0.iter().rposition(|old| is_same_scope(old) && !old.is_repeat).filter(|&index| {
+            record.sequences.is_empty()
+                && record.assumed_payments.is_empty()
+                && last_sequences.iter().all(|&(id, sequence)| sequence <= find_last_sequence(&self.0[..=index], id))
+        });
+        let closes_more = !self.0.iter().any(|old| is_same_scope(old) && old.closes_all_of(&record));
+        let SetOffExport { number, exported_at, .. } = *repeated_index.map_or(&record, |index| &self.0[index]);
+        let record = SetOffExport { number, is_repeat: repeated_index.is_some(), ..record };
+        let new_record = Some(record).filter(|record| request.is_recorded && (closes_more || !record.is_repeat));
+        Ok(ExportPlan {
+            parts,
+            assumed_payments,
+            new_record,
+            number: request.is_recorded.then_some(number),
+            exported_at,
+        })
     }
 
     /// Returns the next record, without its set-offs.
@@ -105,33 +127,30 @@ impl SetOffExports {
         let trustline_id: Option<TrustlineId> = scope.link.map(|link| snapshot.trustlines[link.get_index()].id);
         let has_ended = scope.period.get_dates()[1] < get_first_provisional_date(scope.now);
         SetOffExport {
-            number: self.0.len() as u32 + 1,
-            period: scope.period,
-            exported_at: scope.now,
             trustline_id,
             is_closing: has_ended && !(request.is_recovering && trustline_id.is_none()),
             stale_trustlines: snapshot.trustlines.iter().filter(is_stale).map(|trustline| trustline.id).collect(),
             has_earlier_set_offs: request.earlier == Some(EarlierSetOffs::Include),
-            ..SetOffExport::default()
+            ..self.start_next_record(scope.period, scope.now)
         }
     }
 }
 
 impl SetOffExport {
-    /// Returns whether this record adds nothing to `old`.
-    fn is_repeat_of(&self, old: &Self) -> bool {
-        let closes_more =
-            self.is_closing && !(old.is_closing && old.stale_trustlines.is_subset(&self.stale_trustlines));
-        (self.period, self.trustline_id) == (old.period, old.trustline_id)
-            && self.sequences.is_empty()
-            && self.assumed_payments.is_empty()
-            && !closes_more
+    /// Returns whether this record closes each trustline that `other` closes.
+    fn closes_all_of(&self, other: &Self) -> bool {
+        !other.is_closing || self.is_closing && self.stale_trustlines.is_subset(&other.stale_trustlines)
+    }
+
+    /// Returns whether it was made after its period, which has ended by `now` too and reaches `date`.
+    fn has_closed(&self, date: Date, now: Time) -> bool {
+        (date..get_first_provisional_date(self.exported_at.min(now))).contains(&self.period.get_dates()[1])
     }
 }
 
 /// Returns the parts of the notices of `trustline` whose export date is in the period, after the earlier ones that no
 /// export has.
-fn list_parts(
+pub(super) fn list_parts(
     snapshot: &Snapshot,
     trustline: &Trustline,
     dates: &ExportDates,

@@ -2,7 +2,7 @@
 
 use jiff::civil::date;
 use serde_json::json;
-use sinbrook_protocol::{Amount, Date};
+use sinbrook_protocol::{Amount, Date, Time};
 
 use super::awaited::sum_postings;
 use super::completeness::{build_synced_status, get_noon, request_journal};
@@ -13,7 +13,7 @@ use crate::{ExportScope, LinkStatus, ReportError};
 
 /// Exports the days from `first_day` to `last_day` of January while the exporter's clock shows noon of `today`, records
 /// that, and returns `date amount number` for each payment.
-fn request_export(
+pub(super) fn request_export(
     network: &Network,
     exports: &mut SetOffExports,
     [first_day, last_day, today]: [i8; 3],
@@ -199,4 +199,106 @@ fn exports_of_release_0_4_0_become_one_export_without_their_late_entries() {
         assert_eq!(booked.get_sequence(network.get_trustline_id(1)), 5);
         assert_eq!(export_days(&network, exports, [2, 2, 3]), ["02 2.00 S1"]);
     }
+}
+
+/// Returns the booked sequence of the trustline with firm 1 if the owner attests `day` of January.
+fn resolve_day(network: &Network, exports: &SetOffExports, day: i8, restored_at: Option<Time>) -> Result<u64, String> {
+    let booked = exports.resolve_day(&network.read_books(0).1, date(2027, 1, day), (get_noon(20), restored_at));
+    booked.map(|booked| booked.get_sequence(network.get_trustline_id(1))).map_err(|error| error.to_string())
+}
+
+/// Returns a network with a set-off on each of the first three days, and their sequence numbers.
+fn create_three_set_offs() -> (Network, [u64; 3]) {
+    let mut network = create_network();
+    let sequences = [1, 2, 3].map(|day| {
+        network.append_lift(0, 1, day, day.into());
+        let mut exports = SetOffExports::default();
+        export_days(&network, &mut exports, [1, 9, 10]);
+        network.advance_days(1);
+        exports.get_sequence(network.get_trustline_id(1))
+    });
+    (network, sequences)
+}
+
+#[test]
+fn day_within_an_export_is_refused_unless_another_export_ends_on_it() {
+    let ((network, sequences), exports) = (create_three_set_offs(), &mut SetOffExports::default());
+    export_days(&network, exports, [1, 3, 4]);
+    assert!(resolve_day(&network, exports, 1, None).unwrap_err().contains("divides export 1"));
+    export_days(&network, exports, [1, 1, 4]);
+    assert_eq!([1, 3].map(|day| resolve_day(&network, exports, day, None)), [Ok(sequences[0]), Ok(sequences[2])]);
+    assert!(resolve_day(&network, exports, 2, None).is_err());
+}
+
+#[test]
+fn exports_of_a_restored_node_merge_with_the_lost_ones() {
+    let (network, sequences) = create_three_set_offs();
+    let (mut lost, mut restored) = (SetOffExports::default(), SetOffExports::default());
+    [1, 2].into_iter().for_each(|day| drop(export_days(&network, &mut lost, [day, day, day + 1])));
+    assert!(resolve_day(&network, &restored, 2, Some(get_noon(3))).unwrap_err().contains("may have lost"));
+    request_export(&network, &mut restored, [3, 3, 4], build_synced_status(0), Some(EarlierSetOffs::Skip)).unwrap();
+    assert_eq!(resolve_day(&network, &restored, 2, Some(get_noon(3))), Ok(sequences[1]));
+
+    let records = restored.0.into_iter().chain(lost.0).map(|export| (export.get_id(), export));
+    let exports = &mut SetOffExports(std::collections::BTreeMap::from_iter(records).into_values().collect());
+    assert_eq!([1, 2, 3].map(|day| resolve_day(&network, exports, day, None)), sequences.map(Ok));
+    assert!(exports.resolve_booked(BookedExports::Number(1)).unwrap_err().to_string().contains("two exports"));
+    assert_eq!([1, 2, 3, 4].map(|day| export_days(&network, exports, [day, day, 5]).len()), [1, 1, 1, 0]);
+    assert_eq!(Vec::from_iter(exports.list_summaries().map(|export| export.number)), [3, 1, 2, 1]);
+}
+
+#[test]
+fn repeat_keeps_its_number_if_it_closes_more_but_not_if_it_has_more_rows() {
+    let (mut network, exports) = (create_network(), &mut SetOffExports::default());
+    let stale = LinkStatus { is_stale: true, has_known_entries: true, ..LinkStatus::default() };
+    network.append_lift(0, 1, 1, 1);
+    let rows = request_export(&network, exports, [1, 1, 2], stale, None).unwrap();
+    let mut grown = exports.clone();
+    assert_eq!([2, 3].map(|today| export_days(&network, exports, [1, 1, today])), [rows.clone(), rows]);
+    assert_eq!((exports.0.len(), exports.list_summaries().count()), (2, 1));
+
+    network.append_lift(0, 1, 2, 2);
+    assert_eq!(export_days(&network, exports, [2, 2, 3]), ["02 2.00 S1"]);
+    assert_eq!(exports.find_last().unwrap().number, 2);
+    export_days(&network, &mut grown, [1, 2, 3]);
+    assert_eq!(export_days(&network, &mut grown, [1, 1, 3]), ["01 3.00 S1"]);
+    assert_eq!(grown.find_last().unwrap().number, 3);
+}
+
+fn convert_periods(network: &Network, periods: &[[i8; 2]], closings: serde_json::Value) -> SetOffExports {
+    let times = Vec::from_iter(periods.iter().map(|&[from, to]| build_period(from, to).get_bounds()));
+    let id = network.get_trustline_id(1).to_string();
+    let legacy = json!({"export_times": {&id: times}, "export_closings": {"trustlines": {&id: closings}}});
+    let exports = serde_json::from_value::<LegacyExports>(legacy).unwrap().convert_exports(&network.read_books(0).1);
+    SetOffExports(serde_json::from_value(json!(exports.unwrap().0)).unwrap())
+}
+
+#[test]
+fn day_within_the_exports_of_release_0_4_0_resolves_by_the_log() {
+    let (network, sequences) = create_three_set_offs();
+    // Release 0.5.0 has stored this conversion.
+    let stored = json!([{"number": 1, "period": {"from": null, "to": "2027-01-03"}, "exported_at": get_noon(4),
+        "trustline_id": null, "sequences": {network.get_trustline_id(1).to_string(): sequences[2]}, "is_closing": true,
+        "stale_trustlines": [], "has_earlier_set_offs": false}]);
+    let stored = SetOffExports(serde_json::from_value(stored).unwrap());
+    for exports in [&convert_periods(&network, &[[1, 3]], json!([])), &stored] {
+        assert_eq!([1, 2, 3].map(|day| resolve_day(&network, exports, day, None)), sequences.map(Ok));
+    }
+    // The second set-off has arrived after its day was exported.
+    let closing = json!([{"first_date": Date(20_820), "last_date": Date(20_820), "entry_count": sequences[0]}]);
+    let exports = &mut convert_periods(&network, &[[1, 3]], closing);
+    assert_eq!(resolve_day(&network, exports, 2, None), Ok(sequences[0]));
+    assert_eq!([1, 2, 3].map(|day| export_days(&network, exports, [day, day, 9]).len()), [1, 0, 2]);
+}
+
+#[test]
+fn period_that_release_0_4_0_has_skipped_stops_exports_and_attestations() {
+    let (network, sequences) = create_three_set_offs();
+    let exports = &mut convert_periods(&network, &[[1, 1], [3, 3]], json!([]));
+    let error = request_export(&network, exports, [4, 4, 5], build_synced_status(0), None).unwrap_err();
+    assert!(error.to_string().contains("from 2027-01-02 to 2027-01-02"), "{error}");
+    assert!(exports.resolve_booked(BookedExports::All).is_err() && exports.is_gap(build_period(2, 2)));
+    assert_eq!([1, 3].map(|day| resolve_day(&network, exports, day, None).ok()), [Some(sequences[0]), None]);
+    assert_eq!([2, 4].map(|day| export_days(&network, exports, [day, day, 5])), [&["02 2.00 S1"][..], &[]]);
+    assert_eq!(resolve_day(&network, exports, 3, None), Ok(sequences[2]));
 }

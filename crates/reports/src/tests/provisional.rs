@@ -11,8 +11,9 @@ use sinbrook_protocol::{Amount, Time};
 use super::awaited::sum_postings;
 use super::fixture::*;
 use super::numbered_exports::export_days;
+use super::numbered_exports::request_export;
 use crate::cleared::{Interval, list_cleared};
-use crate::exports::SetOffExports;
+use crate::exports::{BookedExports, SetOffExports};
 use crate::feed::list_changes;
 use crate::lists::list_invoices;
 use crate::statement::Format;
@@ -189,4 +190,24 @@ fn provisional_amount_of_a_departed_peer_is_final_and_is_exported_once_if_the_pe
     );
     assert_eq!([[2, 2, 6], [5, 5, 6]].map(|days| export_days(&network, exports, days)), [&assumed_rows[..], &[]]);
     assert_eq!((sum_final_set_offs(&network), read_cleared_amount(&network)), ([Amount(7_500); 4], Amount(7_500)));
+}
+
+#[test]
+fn repeat_of_a_stale_export_leaves_the_reversal_to_the_next_period() {
+    let (mut network, exports) = (create_network(), &mut SetOffExports::default());
+    append_lifts(&mut network);
+    network.advance_days(1);
+    network.departures.insert(network.get_trustline_id(1), Time(network.now.0));
+    let stale = crate::LinkStatus { is_stale: true, ..Default::default() };
+    let files =
+        [[1, 2, 3], [3, 3, 4]].map(|days| request_export(&network, exports, days, stale.clone(), None).unwrap());
+    let sum_assumed = |exports: &SetOffExports| -> Amount {
+        exports.resolve_booked(BookedExports::All).unwrap().assumed_payments.iter().map(|payment| payment.amount).sum()
+    };
+    network.departures.clear();
+    network.advance_days(2);
+    submit_document(&mut network, 0, DocumentBody::Finalize).unwrap();
+    assert_eq!([[3, 3, 5], [1, 2, 5]].map(|days| export_days(&network, exports, days)), [&files[1][..], &files[0]]);
+    assert_eq!(sum_assumed(exports), Amount(7_000));
+    assert_eq!((export_days(&network, exports, [4, 4, 5]).len(), sum_assumed(exports)), (4, Amount::ZERO));
 }

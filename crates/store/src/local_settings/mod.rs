@@ -63,8 +63,8 @@ pub struct LocalSettings {
     pub bank_approvals: BTreeMap<TrustlineId, BankApproval>,
     /// Where notifications go, by kind.
     pub notification_channels: BTreeMap<String, NotificationChannel>,
-    /// The exports of set-offs for the accounting system, by number.
-    pub set_off_exports: BTreeMap<u32, SetOffExport>,
+    /// The exports of set-offs for the accounting system, by id.
+    pub set_off_exports: BTreeMap<u64, SetOffExport>,
     /// What releases up to 0.4.0 recorded about their exports. The next export converts it.
     pub export_times: BTreeMap<String, serde_json::Value>,
     /// The rest of that record.
