@@ -1,4 +1,3 @@
-# Expected failure: bug 12106
 """A UBL credit note names INV-102 and INV-103, and cancels both. It is booked to the older INV-101, so the cancelled invoices are set off and the due one is not paid.
 The control has one credit note for each."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 12136
 """With the source typed and an attested day, one command imports 520 e-invoices and a credit note that cancels the first. The command sends two requests, and the cancelled 1,000 are set off in between.
 The control has 20 e-invoices, so one request."""
 

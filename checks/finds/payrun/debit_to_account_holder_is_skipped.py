@@ -1,4 +1,3 @@
-# Expected failure: bug 12130
 """A supplier's approved account is in its owner's name, and its invoice numbers have no letters. The customer pays by hand with the text 'Invoice 1001', and imports the row. It is skipped, and a run pays again.
 In the control the number has a prefix."""
 

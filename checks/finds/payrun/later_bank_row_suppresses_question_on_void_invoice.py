@@ -1,4 +1,3 @@
-# Expected failure: bug 12125
 """With the source bank, a list shows INV-101 (500) as void. The statement that attests the next day also has a credit of today, which pays another invoice. No question is listed, the cap ends, and the void 500 are set off.
 In the control that credit first appears in the following statement."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 12129
 """With the source bank, the sales list has only open amounts. An invoice of 1,000 is posted at its open 600, and the statement then books the 400 again, without a warning.
 The control's list has the totals."""
 

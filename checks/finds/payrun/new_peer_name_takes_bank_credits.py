@@ -1,4 +1,3 @@
-# Expected failure: bug 12131
 """A customer changes its name in config.toml to that of a firm without a trustline. The supplier's next statement books that firm's 750 to it without a question, although an invoice import refuses the name.
 In the control it takes an unused name."""
 

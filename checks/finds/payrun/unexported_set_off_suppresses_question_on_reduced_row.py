@@ -1,4 +1,3 @@
-# Expected failure: bug 12126
 """With the source typed, 300 of an invoice of 1,000 are set off, and no export exists. A list shows 400 as credited. The question has only 100, so 600 more are set off for a true rest of 300.
 In the control the set-off follows the list."""
 

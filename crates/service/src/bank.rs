@@ -62,13 +62,16 @@ impl Service {
         let (firm, views, data_directory) =
             (self.get_firm_view(), self.read_accounts().await, self.data_directory.clone());
         let (source, peer_names) = (firm.source, Vec::from_iter(views.iter().map(|view| view.peer_name.clone())));
+        let approvals = self.local_settings.get().bank_approvals.clone();
+        let account_holders = approvals.into_iter().map(|(id, approval)| (id, approval.details.holder)).collect();
         self.engine.flush().await;
         let plan = self.run_file_task(move || {
             let ledger = &Reader::open(&data_directory).map_err(ServiceError::from)?;
             let first_date = statements.iter().flat_map(|statement| &statement.items).map(|item| item.value_date).min();
             let (archived_keys, archived_days) =
                 read_known_rows(&data_directory, first_date).map_err(ServiceError::internal)?;
-            let options = StatementOptions { posted_through, first_day: from, archived_keys, archived_days };
+            let options =
+                StatementOptions { posted_through, first_day: from, account_holders, archived_keys, archived_days };
             Ok::<_, ServiceError>(plan_statements(&firm, views, ledger, statements, &options)?)
         });
         let StatementPlan { mut reports, documents, mut attestations, unassigned_credits } = plan.await??;

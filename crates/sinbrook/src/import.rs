@@ -2,7 +2,7 @@
 
 mod questions;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
 use std::io::{self, IsTerminal, Read, Write};
 use std::path::{Path, PathBuf};
@@ -16,7 +16,7 @@ use sinbrook_client::api::{Batch, Status};
 use sinbrook_client::{Client, ClientError};
 use sinbrook_formats::import::item::{Closure, ItemStatus};
 use sinbrook_formats::import::{
-    ColumnLayout, FileSide, FormatOptions, ImportError, MAX_DOCUMENT_COUNT, MAX_FILE_BYTES, parse_file,
+    ColumnLayout, FileSide, FormatOptions, ImportError, ItemKind, MAX_DOCUMENT_COUNT, MAX_FILE_BYTES, parse_file,
 };
 use sinbrook_formats::numbers::get_number_key;
 
@@ -110,6 +110,10 @@ struct InputFile {
     is_restricting: bool,
     /// Those of the documents of an e-invoice.
     number_keys: Vec<String>,
+    /// Those of the invoices that the credit notes of an e-invoice name.
+    credited_keys: Vec<String>,
+    /// It is the same for a credit note and its invoices, which must share a request.
+    group_key: Option<String>,
 }
 
 /// Files that are sent as one request.
@@ -202,9 +206,12 @@ fn build_uploads(arguments: &Arguments, side: Option<FileSide>, client: &Client)
             (file.document_count, file.is_table) = (parsed.count_documents().max(1), !parsed.is_e_invoice());
             for item in &parsed.items {
                 let (key, is_closed) = (get_number_key(&item.number), matches!(item.status, ItemStatus::Closed(..)));
+                let credited_keys = item.list_references().filter(|_| item.kind == ItemKind::CreditNote);
+                let credited_keys = credited_keys.map(|number| get_number_key(number));
                 if file.is_table {
-                    closed_keys.extend(is_closed.then_some(key));
+                    closed_keys.extend(credited_keys.chain(is_closed.then_some(key)));
                 } else {
+                    file.credited_keys.extend(credited_keys);
                     let is_corrected = matches!(item.status, ItemStatus::Closed(Closure::Corrected, _));
                     file.is_restricting |= is_corrected || item.exclusion.is_some() || !item.payee.is_empty();
                     file.number_keys.push(key);
@@ -221,21 +228,32 @@ fn build_uploads(arguments: &Arguments, side: Option<FileSide>, client: &Client)
     let is_split = !fits_request(&files);
     if is_split {
         // An invoice may be set off before the next request. So an e-invoice precedes the tables if it restricts its
-        // invoice, and joins them if they show that as closed.
+        // invoice, joins them if they show that as closed or credited, and otherwise joins its credit note.
         let is_closed = |file: &InputFile| file.number_keys.iter().any(|key| closed_keys.contains(key));
-        files.sort_by_cached_key(|file| (!file.is_restricting, !file.is_table, !is_closed(file)));
+        let list_group_keys = |file: &'_ InputFile| {
+            Vec::from_iter(file.credited_keys.iter().map(|key| (key.clone(), file.credited_keys[0].clone())))
+        };
+        let group_keys = HashMap::<_, _>::from_iter(files.iter().flat_map(list_group_keys));
+        for file in &mut files {
+            file.group_key =
+                file.credited_keys.iter().chain(&file.number_keys).find_map(|key| group_keys.get(key)).cloned();
+        }
+        files.sort_by_cached_key(|file| {
+            (!file.is_restricting, !file.is_table, !is_closed(file), file.group_key.is_none(), file.group_key.clone())
+        });
     }
     let (mut uploads, mut upload, mut follows_restriction) = (Vec::new(), Upload::default(), false);
-    for InputFile { bytes, document_count, is_table, is_restricting, .. } in files {
-        if upload.body.len() + bytes.len() > MAX_FILE_BYTES
-            || upload.document_count + document_count > MAX_DOCUMENT_COUNT
-            || upload.file_sizes.len() == MAX_REQUEST_FILE_COUNT
-            || (is_split && is_table && follows_restriction)
+    let groups = files.chunk_by(|first, second| first.group_key.is_some() && first.group_key == second.group_key);
+    for group in groups.flat_map(|group| group.chunks(if fits_request(group) { group.len() } else { 1 })) {
+        if upload.body.len() + group.iter().map(|file| file.bytes.len()).sum::<usize>() > MAX_FILE_BYTES
+            || upload.document_count + group.iter().map(|file| file.document_count).sum::<usize>() > MAX_DOCUMENT_COUNT
+            || upload.file_sizes.len() + group.len() > MAX_REQUEST_FILE_COUNT
+            || (is_split && group[0].is_table && follows_restriction)
         {
             uploads.push(std::mem::take(&mut upload));
         }
-        upload.add_file(&bytes, document_count);
-        follows_restriction = is_restricting;
+        group.iter().for_each(|file| upload.add_file(&file.bytes, file.document_count));
+        follows_restriction = group[0].is_restricting;
     }
     ensure!(
         uploads.is_empty() || !arguments.complete,

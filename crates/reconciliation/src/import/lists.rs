@@ -15,6 +15,7 @@ use sinbrook_protocol::ledger::{
 use sinbrook_reports::notices::format_notice_number;
 
 use super::closed::{BookedCredits, ClosedRows, find_opening_day};
+use super::credit_parts::{add_credit_note, sum_credit_parts};
 use super::draft::AccountDraft;
 use super::exclusions::{ExclusionCounts, START_PREFIX, describe_exclusion};
 use super::identity::{DocumentMatch, NumberIndex};
@@ -220,6 +221,16 @@ impl<'a> AccountRows<'a> {
             ItemStatus::Unclear(cause) => RowError::new("unclear", cause).into(),
             _ if is_covered => SkipReason::Covered.into(),
             _ if let Some(error) = self.moved_invoices.find_error(row) => error.into(),
+            _ if self.source == Source::Bank
+                && item.has_open_amount
+                && item.total.is_none()
+                && item.issue_date < Some(self.planner.today)
+                && self.is_after_opening(draft, item) =>
+            {
+                let message = "it has no total, and the bank statements book again what its open amount lacks; export \
+                               the totals, or map its column to total if no part is paid";
+                RowError::new("unclear", message).into()
+            }
             _ => {
                 let result = self.post_invoice(draft, item, number.clone(), false);
                 self.listed_numbers.insert(number.clone());
@@ -522,6 +533,7 @@ impl<'a> AccountRows<'a> {
     }
 
     fn plan_known_credit_note(&mut self, draft: &mut AccountDraft, row: &Row, saved: &SavedDocument) -> RowResult {
+        let saved = &SavedDocument { amount: saved.amount + sum_credit_parts(draft, &saved.number), ..saved.clone() };
         let (item, SavedDocument { number, amount, .. }) = (row.item, saved);
         let has_other_date = item.issue_date.zip(saved.issue_date).is_some_and(|(date, saved_date)| date != saved_date);
         let has_total = item.total.is_some() || !item.has_open_amount;
@@ -588,17 +600,7 @@ impl<'a> AccountRows<'a> {
             return RowError::new("unclear", format!("{cause}; {MANUAL_REMEDY}")).into();
         }
         self.unbooked_amount -= shown_amount;
-        let issue_date = item.issue_date.map(to_protocol_date);
-        let build_document = |invoice| Document {
-            number: number.clone(),
-            body: DocumentBody::CreditNote { amount, invoice, issue_date },
-        };
-        let result = match draft.add_document(build_document(invoices.first().filter(|_| invoices.len() == 1).cloned()))
-        {
-            // It exceeds what credit notes have left of the invoice, so it credits the account.
-            Err(Rejection::Invalid(_)) => draft.add_document(build_document(None)),
-            result => result,
-        };
+        let result = add_credit_note(draft, &number, amount, item.issue_date.map(to_protocol_date), invoices);
         self.numbers.add_number(ItemKind::CreditNote, &number);
         RowResult { saved_number: Some(number.into()), ..convert_result(result) }
     }

@@ -9,6 +9,7 @@ mod collection;
 mod concerns;
 mod corrections;
 mod counterparties;
+mod credit_parts;
 mod documents;
 mod draft;
 mod exclusions;

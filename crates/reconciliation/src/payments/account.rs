@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 
 use jiff::civil::Date;
 use sinbrook_formats::calendar::{to_civil_date, to_protocol_date};
+use sinbrook_formats::import::matching::is_same_firm;
 use sinbrook_protocol::ledger::{
-    Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, History, ItemList, Side, Source, TrustlineState,
+    Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, History, ItemList, Setting, Side, Source,
+    TrustlineState,
 };
 use sinbrook_protocol::{LinkId, TrustlineId};
 use sinbrook_reports::{PeerReference, ReportError};
@@ -219,6 +221,18 @@ impl<'a> Account<'a> {
         });
         let headers = unsaved.chain(self.state.get_account(self.view.side).statements[self.view.side]);
         headers.map(|header| to_civil_date(header.posted_through)).max()
+    }
+
+    /// Returns the name under which the peer has opened the trustline, if it has taken another since.
+    pub(crate) fn find_former_name(&mut self) -> Option<String> {
+        let (issuer, kind) = (self.view.side.get_opposite(), DocumentKind::Open);
+        let mut numbers = self.log.list_numbers(issuer, kind, "", usize::MAX);
+        numbers.sort_unstable_by_key(|(_, sequence)| *sequence);
+        let records =
+            numbers.into_iter().filter_map(|(number, _)| self.log.find_document(&DocumentKey { issuer, kind, number }));
+        let mut settings = records.flat_map(|record| record.document.get_settings());
+        let first_name = settings.find_map(|setting| if let Setting::Name(name) = setting { Some(name) } else { None });
+        first_name.filter(|name| !is_same_firm(name, &self.view.peer_name))
     }
 
     /// Returns whether this firm has ever invoiced the peer.

@@ -43,6 +43,19 @@ struct ReducedRow {
     sequence: u64,
 }
 
+/// What a row has shown as paid, and the log lacks.
+#[derive(Clone)]
+struct Reduction {
+    /// What the row has shown as paid, without `set_off_amount`.
+    shown_amount: Amount,
+    /// The day of its import.
+    row_day: Date,
+    /// The set-offs that its file may have.
+    set_off_amount: Amount,
+    /// The part of `shown_amount` that is not booked.
+    credit: PendingCredit,
+}
+
 impl Account<'_> {
     /// Returns the questions that must precede the document which posts `day` with the source `typed` or `bank`.
     pub fn plan_unbooked_credits(&mut self, day: CivilDate) -> Vec<Document> {
@@ -71,15 +84,28 @@ impl Account<'_> {
             let documents = credits
                 .into_iter()
                 .map(|(number, credit)| Document { number, body: DocumentBody::PendingCredit(credit) });
-            lasting_credits
-                .0
-                .extend(documents.chain(questions.clone()).map(|document| EnteredCredit::new(None, &document)));
+            lasting_credits.0.extend(documents.chain(questions.clone()).map(|document| {
+                let date =
+                    if let DocumentBody::PendingCredit(credit) = &document.body { Some(credit.day) } else { None };
+                EnteredCredit { date, ..EnteredCredit::new(None, &document) }
+            }));
         }
-        for (shown_amount, credit) in reductions {
-            // A pending credit keeps that money out of set-offs by itself.
-            if !lasting_credits.take_amount(credit.amount, |other| other.may_pay(day, &credit.invoices)) {
+        for Reduction { shown_amount, row_day, set_off_amount, credit } in reductions {
+            // A pending credit keeps that money out of set-offs by itself. A later one without a number is other money.
+            let is_reported = |other: &EnteredCredit| {
+                other.may_pay(day, &credit.invoices) && (other.date <= Some(row_day) || !other.invoices.is_empty())
+            };
+            if !lasting_credits.take_amount(credit.amount, is_reported) {
                 let number = format!("reduction {} {shown_amount}", hash_text(&credit.invoices.join(" ")));
-                questions.push(build_question(number, credit, REDUCED_CAUSE));
+                // Set-offs that explain only a part of the reduction may not be in the file at all.
+                let cause = match set_off_amount {
+                    Amount::ZERO => REDUCED_CAUSE.into(),
+                    amount => {
+                        format!("a file showed this much as paid; record {amount} less if that file has the set-offs")
+                    }
+                };
+                let credit = PendingCredit { amount: credit.amount + set_off_amount, ..credit };
+                questions.push(build_question(number, credit, &cause));
             }
         }
         questions.retain(|question| {
@@ -175,7 +201,7 @@ impl Account<'_> {
     }
 
     /// Returns what each row whose cap `day` ends has shown as paid, and the part that is not booked, if there is one.
-    fn list_unbooked_rows(&mut self, day: Date) -> Vec<(Amount, PendingCredit)> {
+    fn list_unbooked_rows(&mut self, day: Date) -> Vec<Reduction> {
         let (rows, side) = (self.list_ending_rows(day), self.view.side);
         let get_issue_date =
             |row: &ReducedRow| row.invoice.document.get_date().unwrap_or(row.invoice.booked_at.get_date());
@@ -210,13 +236,18 @@ impl Account<'_> {
             // The ledger gives a payment without a number to the oldest invoice, and a bookkeeper to the one that fits.
             let is_early = |credit: &EnteredCredit| credit.date <= Some(row.day) && credit.may_pay(issue_date, &[]);
             (amount > Amount::ZERO && !unnamed.take_equal_credit(shown_amount - sum_credits(&named, false), is_early))
-                .then(|| (shown_amount, build_credit(amount, day, invoices)))
+                .then(|| Reduction {
+                    shown_amount,
+                    row_day: row.day,
+                    set_off_amount: total - row.open - shown_amount,
+                    credit: build_credit(amount, day, invoices),
+                })
         };
         rows.into_iter().filter_map(find_unbooked_amount).collect()
     }
 
     /// Does the same for the holds that earlier releases have derived from reduced rows.
-    fn list_unbooked_import_holds(&mut self, day: Date) -> Vec<(Amount, PendingCredit)> {
+    fn list_unbooked_import_holds(&mut self, day: Date) -> Vec<Reduction> {
         let side = self.view.side;
         if self.log.list_numbers(side, DocumentKind::Hold, IMPORT_HOLD_PREFIX, 1).is_empty() {
             return Vec::new();
@@ -238,7 +269,13 @@ impl Account<'_> {
         let unbooked = holds.into_iter().filter(|(hold_day, amount, invoices)| {
             !entered.take_amount(*amount, |credit| credit.may_pay(*hold_day, invoices))
         });
-        unbooked.map(|(_, amount, invoices)| (amount, build_credit(amount, day, invoices))).collect()
+        let build_reduction = |(_, amount, invoices)| Reduction {
+            shown_amount: amount,
+            row_day: Date(i32::MAX),
+            set_off_amount: Amount::ZERO,
+            credit: build_credit(amount, day, invoices),
+        };
+        unbooked.map(build_reduction).collect()
     }
 }
 

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use sinbrook_formats::calendar::to_protocol_date;
 use sinbrook_formats::import::bank::{BankTransaction, KnownNumber, NumberIndex, NumberKind, Payer, PayerIndex};
+use sinbrook_formats::import::matching::is_same_firm;
 use sinbrook_formats::table::denotes_currency;
 use sinbrook_protocol::ledger::{
     CreditOrigin, Date, DocumentBody, DocumentKey, DocumentKind, HoldReason, Side, Source,
 };
-use sinbrook_protocol::{Amount, LinkId};
+use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 use sinbrook_reports::ReportError;
 
 use super::statement::MAX_TRANSFER_DAYS;
@@ -73,6 +74,8 @@ struct Relation {
     /// The sum of the open invoices of this firm.
     receivable: Amount,
     peer_name: String,
+    /// The peer has opened the trustline under another name.
+    is_renamed: bool,
     /// By their kinds and numbers.
     announcements: Announcements,
 }
@@ -92,6 +95,7 @@ pub(super) struct Classifier<'a> {
 impl<'a> Classifier<'a> {
     pub fn load<'t>(
         currency: &'a str,
+        holders: &BTreeMap<TrustlineId, String>,
         views: &[AccountView],
         logs: &impl LogReader,
         transactions: impl Iterator<Item = &'t BankTransaction> + Clone,
@@ -99,13 +103,28 @@ impl<'a> Classifier<'a> {
         let (mut payers, mut numbers) = (PayerIndex::default(), NumberIndex::new(transactions.clone()));
         let mut relations = BTreeMap::new();
         for view in views {
-            payers.add_trustline(view.link, &view.peer_name, view.account_code.as_deref());
-            let relation = view.read(logs, |account| Relation {
-                announcements: add_documents(account, &mut numbers),
-                is_customer: account.is_customer(),
-                is_supplier: account.is_supplier(),
-                receivable: account.state.get_claims(view.side),
-                peer_name: view.peer_name.clone(),
+            let relation = view.read(logs, |account| {
+                // A peer chooses its own name, and a new one may be that of any firm.
+                let (former_name, stated_details) = (account.find_former_name(), account.find_peer_bank_details());
+                payers.add_trustline(
+                    view.link,
+                    former_name.as_ref().unwrap_or(&view.peer_name),
+                    view.account_code.as_deref(),
+                );
+                let aliases = [
+                    former_name.as_ref().map(|_| &view.peer_name),
+                    holders.get(&view.id),
+                    stated_details.as_ref().map(|details| &details.holder),
+                ];
+                aliases.into_iter().flatten().for_each(|name| payers.add_alias(view.link, name));
+                Relation {
+                    is_renamed: former_name.is_some(),
+                    announcements: add_documents(account, &mut numbers),
+                    is_customer: account.is_customer(),
+                    is_supplier: account.is_supplier(),
+                    receivable: account.state.get_claims(view.side),
+                    peer_name: view.peer_name.clone(),
+                }
             })?;
             relations.insert(view.link, relation);
         }
@@ -175,6 +194,10 @@ impl<'a> Classifier<'a> {
         self.get_announcement(announcement).last_day.is_none_or(|last_day| day <= last_day)
     }
 
+    fn has_new_name(&self, transaction: &BankTransaction, link: LinkId) -> bool {
+        self.relations[&link].is_renamed && is_same_firm(&transaction.counterparty, &self.relations[&link].peer_name)
+    }
+
     /// Returns the other party of `transaction`, and whether a run's reference proves it. `kinds` are those of the
     /// announcements and of the invoices that such a transaction pays.
     fn find_party(&self, transaction: &BankTransaction, kinds: [NumberKind; 2]) -> (Payer, bool) {
@@ -185,9 +208,9 @@ impl<'a> Classifier<'a> {
         match (runs.first(), &party.links[..]) {
             _ if transaction.is_batch => (Payer { is_approximate: true, ..party }, false),
             (Some(run), _) if runs.iter().all(|other| other.link == run.link) => (Payer::from_link(run.link), true),
-            // A text has more than the name, so a number has to confirm it.
+            // A text has more than the name, and a new name may be another firm's, so a number has to confirm it.
             (_, &[link])
-                if transaction.counterparty.is_empty()
+                if (transaction.counterparty.is_empty() || self.has_new_name(transaction, link))
                     && self.numbers.has_clear_number(transaction, kinds[1], link) =>
             {
                 (Payer::from_link(link), false)

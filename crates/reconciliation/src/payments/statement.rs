@@ -47,6 +47,8 @@ pub struct StatementOptions {
     pub posted_through: Option<Date>,
     /// The first day that they cover. The default is the start of their period, or else the day of their first row.
     pub first_day: Option<Date>,
+    /// The holder of each supplier's approved account.
+    pub account_holders: BTreeMap<TrustlineId, String>,
     /// The keys of the rows that a release before 0.5.0 has booked, dismissed or listed.
     pub archived_keys: BTreeSet<String>,
     /// The last day of which such a release had a row, for each trustline.
@@ -178,7 +180,7 @@ pub fn plan_statements(
     let (gaps, mut first_gap) = (list_gaps(&statements), None::<(Date, &Gap)>);
     let last_day = statements.iter().filter_map(BankStatement::get_last_day).max();
     let transactions = statements.iter().flat_map(|statement| statement.items.iter().chain(&statement.cancelled));
-    let classifier = Classifier::load(&firm.currency, &views, logs, transactions)?;
+    let classifier = Classifier::load(&firm.currency, &options.account_holders, &views, logs, transactions)?;
     let (mut plan, mut rows_by_link) = (StatementPlan::default(), BTreeMap::new());
     let formats = BTreeSet::from_iter(statements.iter().map(describe_format));
     let format_hash = &hash_text(&format!("{formats:?}"));

@@ -95,11 +95,22 @@ impl PayerIndex {
     /// Adds the peer of `link`.
     pub fn add_trustline(&mut self, link: LinkId, name: &str, account_code: Option<&str>) {
         self.exact_names.add_trustline(link, name, account_code);
+        self.add_spellings(link, name, true);
+    }
+
+    /// Adds a `name` that may be that of the peer of `link`, but proves nothing by itself.
+    pub fn add_alias(&mut self, link: LinkId, name: &str) {
+        self.add_spellings(link, name, false);
+    }
+
+    fn add_spellings(&mut self, link: LinkId, name: &str, is_exact: bool) {
         // Some banks replace each such letter with a question mark.
         let ascii_name: String = name.nfc().filter(char::is_ascii).collect();
         let is_recognizable = 4 * ascii_name.len() >= 3 * name.chars().count();
         for spelling in transliterate_name(name).into_iter().chain(is_recognizable.then_some(ascii_name)) {
-            self.transliterated_names.add_trustline(link, &spelling, None);
+            if is_exact {
+                self.transliterated_names.add_trustline(link, &spelling, None);
+            }
             for key in [normalize_keyword(&spelling), sort_words(&spelling)].into_iter().filter(|key| !key.is_empty()) {
                 self.approximate_names.entry(key).or_default().insert(link);
             }

@@ -58,7 +58,8 @@ impl RowSpecification<'_> {
             format_party("Supplier", "Mill") + &format_party("Customer", self.find_field("to").unwrap_or("Nord")),
             format_optional("note", "<Note>", "</Note>"),
             format_optional("by", "<PaymentMeans><PaymentMeansCode>", "</PaymentMeansCode></PaymentMeans>"),
-            format_optional("for", "<BillingReference><InvoiceDocumentReference><ID>", "</ID></InvoiceDocumentReference></BillingReference>"),
+            format_optional("for", "<BillingReference><InvoiceDocumentReference><ID>", "</ID></InvoiceDocumentReference></BillingReference>")
+                .replace('&', "</ID></InvoiceDocumentReference><InvoiceDocumentReference><ID>"),
             format!("<LegalMonetaryTotal><PrepaidAmount>{prepaid}</PrepaidAmount><PayableAmount>{open}</PayableAmount></LegalMonetaryTotal></Invoice>"),
         ]
         .concat()

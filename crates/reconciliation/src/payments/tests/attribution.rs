@@ -223,3 +223,27 @@ fn books_money_that_is_entered_by_hand_exactly_once() {
         ("12112: valued within the export", &format!("import 7 7: {row}; move 600 @2; open INV-2 0 @2; dismiss"), "1000/0"),
     ]);
 }
+
+#[test]
+#[rustfmt::skip]
+fn takes_a_new_name_or_an_account_holder_only_with_a_number() {
+    assert_scenarios("source bank 2; invoice INV-101 1000; rename: Hotel Krone", &[
+        ("12131", "import 6 2: 6,Hotel Krone,750,INV-555", "1000/250 ?750"),
+        ("a debit", "import 6 2: 6,Hotel Krone,-750,Rooms", "1000/1000"),
+        ("with its invoice", "import 6 2: 6,Hotel Krone,750,INV-101", "250/250"),
+        ("the former name", "import 6 2: 6,Corner Bakery,750,Flour", "250/250"),
+    ]);
+    assert_scenarios("bill 1001 1000; holder: Jo Smith", &[
+        ("12130", "import: 6,Jo Smith,-1000,Invoice 1001", "-1000/0"),
+        ("without a number", "import: 6,Jo Smith,-1000,Salary", "-1000/-1000"),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn lets_only_money_that_a_file_can_have_explain_its_row() {
+    assert_scenarios("source bank 2; invoice INV-1 500; invoice INV-2 1000; import 5 2: 2,Landlord,-5,A", &[
+        ("12125: a later credit", "cap INV-1 0 6; import 7 6: 8,Corner Bakery,1000,Flour", "1500/0 ?500"),
+        ("12126: a set-off", "set-off 300; cap INV-1 100 6; import 7 6: 6,Landlord,-5,A", "1200/800 ?400"),
+    ]);
+}

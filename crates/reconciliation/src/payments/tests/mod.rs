@@ -57,14 +57,18 @@ impl Mill {
     }
 
     fn with_rules(rules: EntryRules) -> Self {
+        Self::with_names(rules, PEER_NAMES.map(String::from))
+    }
+
+    fn with_names(rules: EntryRules, peer_names: [String; 2]) -> Self {
         let (source, bank_from, bank_posted_through, unassigned_credits) = Default::default();
         let firm = FirmView { source, bank_from, bank_posted_through, currency: "EUR".into(), today: parse_day("15") };
         let logs = [1, 2].map(|id| MemoryLog::new(TrustlineId([id; 16])));
         let logs = RefCell::new(logs.into());
-        let peer_names = PEER_NAMES.map(String::from);
         let mill = Self { firm, logs, document_limit: None, rules, unassigned_credits, peer_names };
         for (index, side) in [0, 1].into_iter().flat_map(|index| Side::ALL.map(|side| (index, side))) {
-            let profile = Profile { name: "Firm".into(), currency: "EUR".into(), ..Profile::default() };
+            let profile =
+                Profile { name: mill.peer_names[index].clone(), currency: "EUR".into(), ..Profile::default() };
             let body = DocumentBody::build_opening(profile, build_terms(None));
             mill.issue_document(index, side, Document { number: "open".into(), body }).unwrap();
         }
@@ -190,6 +194,18 @@ impl Mill {
                 );
             }
             ["name"] => {
+                *self = Self::with_names(self.rules, [files, PEER_NAMES[1]].map(String::from));
+                return Ok(());
+            }
+            ["holder"] => {
+                let details = BankDetails {
+                    holder: files.into(),
+                    iban: Some("DE89370400440532013000".into()),
+                    ..BankDetails::default()
+                };
+                (OWN_SIDE.get_opposite(), "bank details 1", DocumentBody::BankDetails(details.into()))
+            }
+            ["rename"] => {
                 self.peer_names[index] = files.into();
                 return Ok(());
             }
