@@ -1,4 +1,3 @@
-# Expected failure: bug 10419
 """A supplier with the source books reports a run's transfer, and its export then closes the bill. The payment goes from received back to announced, and cancel-payment cancels it."""
 
 import driver

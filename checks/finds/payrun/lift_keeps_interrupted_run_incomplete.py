@@ -1,4 +1,3 @@
-# Expected failure: bug 10420
 """A run is interrupted by a crash, and a loop then cancels debt of a bill that is not in the run. With all suppliers online, no repeat finishes the run until the next cut-off."""
 
 import signal

@@ -1,4 +1,3 @@
-# Expected failure: bug 10415
 """A supplier's credit note of 200.00 has lowered a bill of 1000.00, and the customer's payables list both separately. Both firms show 800.00, and the runs pay 600.00."""
 
 import driver

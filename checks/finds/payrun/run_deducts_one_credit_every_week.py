@@ -1,4 +1,3 @@
-# Expected failure: bug 10414
 """A supplier with the source books has one unapplied credit note of 100.00. Each weekly run deducts it again, and the short-paid rests stay announced."""
 
 from decimal import Decimal

@@ -1,4 +1,3 @@
-# Expected failure: bug 10423
 """A customer pays a bill by hand, and its bank template quotes the number of last month's paid invoice. Both firms report that money, and the run pays the bill again."""
 
 import driver

@@ -1,4 +1,3 @@
-# Expected failure: bug 10418
 """A run's transfer is returned, and the supplier records and releases it as documented. The customer's payables show the bill as open again, and therefore no run ever pays it."""
 
 import driver

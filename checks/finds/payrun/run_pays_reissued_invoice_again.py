@@ -1,4 +1,3 @@
-# Expected failure: bug 10401
 """A supplier cancels an invoice whose transfer is on its way, and issues it again under a new number. The next payment run pays it a second time."""
 
 import driver

@@ -1,4 +1,3 @@
-# Expected failure: bug 10809
 """A customer pays 500.00 by a transfer that names no invoice, its `typed` supplier books it, and the customer imports its bank statement.
 The debit is then deducted from the next invoice too: no payment run pays that, and neither attention list names it."""
 

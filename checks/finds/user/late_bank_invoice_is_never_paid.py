@@ -1,4 +1,3 @@
-# Expected failure: bug 10806
 """With the source bank, an invoice of Friday is typed on Monday after the bank statement. It is excluded without a message, so no
 payment run pays it, and neither attention list names it when it is overdue."""
 

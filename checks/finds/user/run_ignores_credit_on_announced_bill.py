@@ -1,4 +1,3 @@
-# Expected failure: bug 10805
 """A credit note of 200.00 names a bill whose transfer is announced and not yet confirmed. The next payment run pays the other
 bill in full, so the customer transfers 1700.00 for a debt of 1500.00, and the supplier cannot confirm the second transfer."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10806
 """With the source bank, the manual imports the invoices of a week before its bank statement. An invoice of 1000.00 is refused for
 the limit although the earlier debt is paid, and its repeat is excluded as late, so the payment run does not pay it."""
 

@@ -126,17 +126,22 @@ impl Allocator<'_> {
         self.find_shares(hold).into_iter().map(|(_, amount)| amount).sum()
     }
 
-    /// Returns the sum of the parts of the remainders of the invoices of `creditor` that announcements cover.
-    pub fn sum_announced_parts(&mut self, creditor: Side) -> Amount {
-        let mut parts = BTreeMap::new();
+    /// Returns the sum of the parts of the remainders of the invoices of `creditor` that announcements cover, and of its
+    /// unapplied credit. The source has the money of an announcement whose fifth day is posted, so that counts once.
+    pub fn sum_paid_parts(&mut self, creditor: Side) -> Amount {
+        let (mut parts, covered_sequence) = (BTreeMap::new(), self.find_last_covered_announcement(creditor));
         self.scan_rows(Queue::Announcements(creditor), |allocator, _, row| {
             let Row::Hold(HoldRow { invoices, .. }) = row else { return };
             for invoice in invoices.into_iter().filter_map(|id| allocator.find_item(creditor, id)) {
-                let amount = invoice.sum_shares(|hold| hold.reason == HoldReason::Payment);
-                parts.insert(invoice.id.sequence, amount.min(invoice.remainder));
+                let sum_after = |sequence| {
+                    let is_counted = |hold: HoldId| hold.reason == HoldReason::Payment && hold.sequence > sequence;
+                    invoice.sum_shares(is_counted).min(invoice.remainder)
+                };
+                parts.insert(invoice.id.sequence, [0, covered_sequence].map(sum_after));
             }
         });
-        Amount::sum_capped(parts.into_values())
+        let [announced, uncovered] = [0, 1].map(|index| Amount::sum_capped(parts.values().map(|part| part[index])));
+        announced.max(uncovered + self.get_unlifted_credit(creditor))
     }
 
     /// Ends `hold`, and returns the invoices that it covered with its share of each.

@@ -94,7 +94,7 @@ impl Allocator<'_> {
     }
 
     /// Returns the sequence number of the last open announcement whose money the source has, if it was sent.
-    fn find_last_covered_announcement(&mut self, creditor: Side) -> u64 {
+    pub(super) fn find_last_covered_announcement(&mut self, creditor: Side) -> u64 {
         let (posted_day, mut last_sequence) = (self.items.get_posted_day(creditor), 0);
         self.scan_rows(Queue::Announcements(creditor), |_, position, row| {
             if matches!(row, Row::Hold(hold) if Some(hold.date.add_days(MAX_TRANSFER_DAYS)) <= posted_day) {

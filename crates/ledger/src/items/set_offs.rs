@@ -28,6 +28,13 @@ pub struct SetOffPart {
 /// The parts of one set-off, by the creditor of their account.
 type Parts = Sides<Vec<SetOffPart>>;
 
+impl Position {
+    /// Returns the position in [`Queue::SetOffs`] of the first row of the entry `sequence`.
+    pub fn from_set_off(sequence: u64) -> Self {
+        Self::from_sequence(sequence << ROW_INDEX_BITS)
+    }
+}
+
 impl OpenItems {
     /// See [`TrustlineState::list_set_offs`](crate::TrustlineState::list_set_offs).
     pub fn list_set_offs(&self, creditor: Side, read_stored: RowReader<'_>) -> BTreeMap<u64, Vec<(u64, Amount)>> {
@@ -44,7 +51,7 @@ impl OpenItems {
 
     /// Returns by how much the set-offs after the entry `sequence` have changed the credit on the account of `creditor`.
     pub fn sum_credit_set_offs(&self, creditor: Side, sequence: u64, read_stored: RowReader<'_>) -> Amount {
-        let from = Position::from_sequence((sequence + 1) << ROW_INDEX_BITS);
+        let from = Position::from_set_off(sequence + 1);
         let rows = self.changes.read_rows(Queue::SetOffs(creditor), from, usize::MAX, read_stored).into_iter();
         let parts = rows.flat_map(|(_, row)| if let Row::SetOffs(parts) = row { parts } else { Vec::new() });
         parts.filter(|part| part.invoice.is_none()).map(|part| part.amount).sum()

@@ -13,7 +13,7 @@ impl TrustlineState {
     pub(super) fn sum_unannounced_debt(&mut self, creditor: Side, entry: &Entry, history: &mut dyn History) -> Amount {
         let invoices = self.get_claims(creditor) - self.items.credit[creditor.get_opposite()].get_amount();
         let mut allocator = self.get_allocator(entry, history);
-        invoices - allocator.get_unlifted_credit(creditor) - allocator.sum_announced_parts(creditor)
+        invoices - allocator.sum_paid_parts(creditor)
     }
 
     /// Removes the name of an announcement that has ended from the payment `document` of `issuer`, if that records a pending

@@ -8,7 +8,7 @@ use crate::history::Observed;
 use crate::items::{Account, take_amount};
 use crate::{
     Amount, Cause, Date, Entry, EntryRules, History, HoldId, HoldReason, Item, Operation, Origin, PendingRecord,
-    Position, Queue, RowReader, SavedInvoice, Side, Sides, Source, StatementHeader, Time,
+    Position, Queue, Row, RowReader, SavedInvoice, Side, Sides, Source, StatementHeader, Time,
 };
 
 /// Why a debt is more than its clearable amount. All amounts are zero for a side that owes nothing.
@@ -162,6 +162,13 @@ impl TrustlineState {
         items.retain(|item| item.remainder > Amount::ZERO);
         items.sort_unstable_by_key(|item| item.id.sequence);
         items
+    }
+
+    /// Returns the rows of `queue` from the position `from` on.
+    pub fn list_rows(&self, queue: Queue, from: Position, history: &dyn History) -> Vec<Row> {
+        let read_stored = |queue, from, limit| history.read_rows(queue, from, limit);
+        let rows = self.items.changes.read_rows(queue, from, usize::MAX, &read_stored);
+        rows.into_iter().map(|(_, row)| row).collect()
     }
 
     /// Returns the invoice of `creditor` with `number`, if it is open, or closed and still held or excluded.

@@ -7,7 +7,7 @@ use sinbrook_formats::run_references::{is_run_reference, list_run_references};
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{
     BankDetails, CreditOrigin, Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, HoldReason,
-    PendingRecord, Position, Side, TrustlineState,
+    PendingCredit, PendingRecord, Position, Side, TrustlineState,
 };
 use sinbrook_reports::payment_file::PaidInvoice;
 use utoipa::ToSchema;
@@ -34,13 +34,15 @@ pub(super) struct ReportedPayment {
     pub cause: OmissionCause,
     pub amount: Amount,
     pub invoices: Vec<String>,
-    /// The part of `amount` that exceeds those invoices.
+    /// The part of `amount` that exceeds what is open of those invoices.
     pub unnamed_amount: Amount,
+    /// The part that exceeds them unless an announcement or a statement has the same money.
+    pub doubtful_amount: Amount,
 }
 
-/// Returns the reference of the run's payment that `record` reports.
-fn find_quoted_reference(record: &PendingRecord) -> Option<String> {
-    record.credit.text.iter().chain([&record.number]).flat_map(|text| list_run_references(text)).next()
+/// Returns the reference of the run's payment that `credit` with `number` reports.
+pub(super) fn find_quoted_reference(number: &str, credit: &PendingCredit) -> Option<String> {
+    credit.text.as_deref().into_iter().chain([number]).flat_map(list_run_references).next()
 }
 
 /// Returns the bank details that `issuer` has stated last in `log`.
@@ -76,16 +78,13 @@ impl Account<'_> {
         if self.is_released(reference) {
             return PaymentState::Cancelled;
         }
-        let is_reported = self
-            .list_pending_records(self.state)
-            .iter()
-            .any(|record| find_quoted_reference(record).as_deref() == Some(reference));
         // The log of an old disk may lack the announcement.
-        let has_ended = self.find_own_record(DocumentKind::Hold, reference).is_some_and(|record| {
+        let is_received = self.find_own_record(DocumentKind::Hold, reference).is_some_and(|record| {
             record.sequence <= self.state.head.entry_count
-                && self.state.get_hold_amount(self.view.side, reference, self.log) == Amount::ZERO
+                && (self.state.get_hold_amount(self.view.side, reference, self.log) == Amount::ZERO
+                    || self.list_reported_references(record.booked_at.get_date()).contains_key(reference))
         });
-        if is_reported || has_ended { PaymentState::Received } else { PaymentState::Announced }
+        if is_received { PaymentState::Received } else { PaymentState::Announced }
     }
 
     /// Returns the reference and the state of each of this firm's announcements of the run with `run_id`.
@@ -105,7 +104,7 @@ impl Account<'_> {
         self.log.find_document(&key).and_then(|record| record.document.get_amount()).unwrap_or_default()
     }
 
-    fn list_pending_records(&self, state: &TrustlineState) -> Vec<PendingRecord> {
+    pub(super) fn list_pending_records(&self, state: &TrustlineState) -> Vec<PendingRecord> {
         let read_rows = |queue, from, limit| self.log.read_rows(queue, from, limit);
         let list_records = |are_questions| {
             state.list_pending_credits(
@@ -119,23 +118,6 @@ impl Account<'_> {
         let mut records = [false, true].map(list_records).concat();
         records.retain(|record| record.credit.origin != CreditOrigin::UnclearDebit);
         records
-    }
-
-    /// Returns the pending credits of `state`, except those that report an open announcement, which counts already.
-    pub(super) fn list_pending_payments(&mut self, state: &TrustlineState) -> Vec<ReportedPayment> {
-        let (mut payments, mut quoted) = (Vec::new(), BTreeSet::new());
-        for record in self.list_pending_records(state) {
-            let announced_amount = find_quoted_reference(&record)
-                .filter(|reference| state.get_hold_amount(self.view.side, reference, self.log) > Amount::ZERO)
-                .filter(|reference| quoted.insert(reference.clone()))
-                .and_then(|reference| self.find_own_document(DocumentKind::Hold, &reference)?.get_amount());
-            let (amount, invoices) =
-                (record.credit.amount - announced_amount.unwrap_or_default(), record.credit.invoices);
-            let named_amount = invoices.iter().map(|number| self.find_peer_amount(DocumentKind::Invoice, number)).sum();
-            let unnamed_amount = (amount - named_amount).max(Amount::ZERO);
-            payments.push(ReportedPayment { cause: OmissionCause::PendingCredit, amount, invoices, unnamed_amount });
-        }
-        payments
     }
 
     /// Returns this firm's announcements after the entry `sequence` that it has not released.
@@ -207,8 +189,8 @@ impl Account<'_> {
                 });
             }
             let unnamed_amount = if invoices.is_empty() { amount } else { Amount::ZERO };
-            let cause = OmissionCause::ShortConfirmation;
-            shortfalls.push(ReportedPayment { cause, amount, invoices: invoices.into(), unnamed_amount });
+            let (cause, invoices, doubtful_amount) = (OmissionCause::ShortConfirmation, invoices.into(), Amount::ZERO);
+            shortfalls.push(ReportedPayment { cause, amount, invoices, unnamed_amount, doubtful_amount });
         }
         shortfalls
     }

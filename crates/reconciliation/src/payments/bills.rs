@@ -3,7 +3,7 @@
 //! The ledger refuses an announcement of anything that is set off, booked as paid or announced. This planner also leaves
 //! out what other news says may be paid, credited or owed to another firm.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
@@ -11,12 +11,14 @@ use sinbrook_formats::calendar::{to_civil_date, to_protocol_date};
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{
     Authenticator, Cause, Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, Entry, EntryRules,
-    HoldReason, Item, MAX_NAMED_INVOICES, Operation, Origin, ReleaseTarget, Side, TrustlineState,
+    Exclusion, HoldReason, Item, MAX_NAMED_INVOICES, Operation, Origin, Position, Queue, ReleaseTarget, Row, Side,
+    Source, TrustlineState,
 };
 use utoipa::ToSchema;
 
 use super::Account;
 use super::announcements::ReportedPayment;
+use super::numbers::RETURN_LABEL;
 use crate::import::is_collected;
 
 /// Why a run does not pay a part of a bill.
@@ -32,6 +34,12 @@ pub enum OmissionCause {
     AwaitingApproval,
     #[error("the supplier has excluded it, as for a direct debit or a factor")]
     Excluded,
+    #[error("it arrived late, or records a returned payment, and the supplier has not confirmed that it is unpaid")]
+    Unreleased,
+    #[error("an announced payment exceeds what is open of its own bills, so it may pay this one")]
+    ExcessAnnouncement,
+    #[error("your dispute exceeds what is open of its own bill, which this one may replace")]
+    ExcessDispute,
     #[error("the supplier's own list shows less")]
     Reduced,
     #[error(
@@ -56,6 +64,8 @@ pub enum OmissionCause {
     NoBankDetails,
     #[error("the supplier's bank details are new or changed, and await an owner's approval")]
     UnapprovedBankDetails,
+    #[error("the approved account is not the one of your preview; run again")]
+    OtherBankDetails,
     #[error("the trustline has another currency")]
     OtherCurrency,
     #[error("the supplier's node is offline or blocked")]
@@ -107,6 +117,8 @@ pub struct BillSelection<'a> {
     pub released: &'a [String],
     /// The most that the run may pay in all.
     pub max_amount: Amount,
+    /// If it is present, the most that the run may pay of each bill, by number. Other bills get nothing.
+    pub bill_amounts: Option<&'a BTreeMap<String, Amount>>,
     /// Why it can announce nothing further.
     pub obstacle: Option<OmissionCause>,
     /// The run has made its last announcement.
@@ -122,6 +134,8 @@ pub struct BillPlan {
     pub announcements: Vec<DocumentBody>,
     /// A provisional amount covers one of `bills`.
     pub needs_finalization: bool,
+    /// The number and the day of the oldest announcement that is open and not the run's own.
+    pub oldest_announcement: Option<(String, Date)>,
 }
 
 /// A bill whose `amount` is what no announcement of the run covers yet.
@@ -131,6 +145,38 @@ struct DraftBill {
     announced_amount: Amount,
     /// What a new announcement would take of it before it reaches the next invoice that it names.
     holdable_amount: Amount,
+}
+
+/// How this firm's holds on an account differ from what is open of their invoices.
+#[derive(Default)]
+struct HoldTotals {
+    /// What announcements hold beyond that, unless the source has their money.
+    announced_excess: Amount,
+    /// What disputes hold beyond the rest.
+    disputed_excess: Amount,
+    /// What is open and held by announcements whose fifth day is posted, so that the unapplied credit may be their money.
+    covered_amount: Amount,
+}
+
+impl HoldTotals {
+    /// The second argument is the result of [`Account::list_covered_announcements`].
+    fn new(items: &[Item], [posted_holds, covered_holds]: &[BTreeSet<u64>; 2]) -> Self {
+        let mut totals = Self::default();
+        for item in items {
+            let sum_shares = |holds: &BTreeSet<u64>| item.sum_shares(|hold| holds.contains(&hold.sequence));
+            let rest = item.remainder - (sum_announced(item) - sum_shares(covered_holds));
+            totals.announced_excess += (-rest).max(Amount::ZERO);
+            let rest = rest.max(Amount::ZERO) - item.sum_shares(|hold| hold.reason == HoldReason::Dispute);
+            totals.disputed_excess += (-rest).max(Amount::ZERO);
+            let reported_amount = sum_shares(covered_holds) - sum_shares(posted_holds);
+            totals.covered_amount += sum_shares(posted_holds).min((rest - reported_amount).max(Amount::ZERO));
+        }
+        totals
+    }
+}
+
+pub(super) fn sum_announced(item: &Item) -> Amount {
+    item.sum_shares(|hold| hold.reason == HoldReason::Payment)
 }
 
 impl Bill {
@@ -161,10 +207,13 @@ impl Account<'_> {
         });
         // Any entry gives the copy of an older log the bounds of the latest rules.
         let note = Document { number: format!("plan {}", state.head.hash), body: DocumentBody::Amend(Vec::new()) };
-        let documents = [note].into_iter().chain(restrictions.cloned()).chain(releases);
+        let documents = [note].into_iter().chain(restrictions.cloned());
         documents.for_each(|document| self.apply_trial(&mut state, document));
-        let due_items = self.list_due_items(&state, selection.due_by);
-        let Some(first_sequence) = due_items.keys().next().copied() else { return BillPlan::default() };
+        let (items, due_by) = (self.list_open_items(&state), to_protocol_date(selection.due_by));
+        let is_due = |item: &&Item| item.id.get_due_date() <= due_by;
+        if !items.values().any(|item| is_due(&item)) {
+            return BillPlan::default();
+        }
         // Each entry finalizes one direction.
         for _ in Side::ALL {
             if state.get_provisional_amount(debtor) > Amount::ZERO {
@@ -172,34 +221,83 @@ impl Account<'_> {
                 self.apply_trial(&mut state, Document { number, body: DocumentBody::Finalize });
             }
         }
-        let mut final_items = self.list_due_items(&state, selection.due_by);
-        let needs_finalization = final_items != due_items;
+        let needs_finalization =
+            !self.list_open_items(&state).values().filter(is_due).eq(items.values().filter(is_due));
+        // The announcements that are released have kept their bills out of the provisional amounts.
+        releases.for_each(|document| self.apply_trial(&mut state, document));
+        let mut final_items = self.list_open_items(&state);
         let find_sequence = |number: &String| Some(self.find_own_record(DocumentKind::Hold, number)?.sequence);
         let run_holds = Vec::from_iter(selection.references.iter().filter_map(find_sequence));
-        let mut earlier_announcements = self.list_later_announcements(first_sequence);
-        earlier_announcements.retain(|record| !selection.released.contains(&record.document.number));
-        let mut drafts = Vec::new();
-        for (number, sequence) in self.log.list_numbers(creditor, DocumentKind::Invoice, "", usize::MAX) {
-            if let Some(item) = due_items.get(&sequence)
-                && let Some(record) =
-                    self.log.find_document(&DocumentKey { issuer: creditor, kind: DocumentKind::Invoice, number })
-            {
-                drafts.push(build_draft(record, item, final_items.remove(&sequence), &run_holds));
+        let rows = state.list_rows(Queue::Held(creditor), Position::MIN, self.log).into_iter();
+        let mut held_items = Vec::from_iter(rows.filter_map(Row::into_item));
+        held_items.retain(|item| item.remainder == Amount::ZERO);
+        held_items.extend(final_items.values().filter(|item| !item.shares.is_empty()).cloned());
+        let first_sequence = items.values().chain(&held_items).map(|item| item.id.sequence).min().unwrap_or_default();
+        let mut announcements = self.list_later_announcements(first_sequence);
+        announcements.retain(|record| !selection.released.contains(&record.document.number));
+        let account = state.get_account(creditor);
+        let own_credit = account.statements[debtor].map(|header| header.credit).unwrap_or_default();
+        let numbers = self.log.list_numbers(creditor, DocumentKind::Invoice, "", usize::MAX).into_iter();
+        let numbers = Vec::from_iter(numbers.filter(|(_, sequence)| items.contains_key(sequence)));
+        let is_return = |number: &str| number.split(' ').next() == Some(RETURN_LABEL);
+        let is_excess_needed = own_credit > Amount::ZERO || numbers.iter().any(|(number, _)| is_return(number));
+        let listed_excess = if is_excess_needed { self.sum_listed_excess(&state, &final_items) } else { Amount::ZERO };
+        let (mut drafts, mut returnable_amount) = (Vec::new(), (listed_excess - own_credit).max(Amount::ZERO));
+        for (number, sequence) in numbers {
+            let mut open = final_items.remove(&sequence);
+            if let Some(Item { limits: Some(limits), remainder, issue_date, .. }) = &mut open {
+                // The payables list a returned payment under the number of its first invoice.
+                if let Some(payable) = limits.payable.as_mut().filter(|_| is_return(&number)) {
+                    let part = (*remainder - *payable).clamp(Amount::ZERO, returnable_amount);
+                    (*payable, returnable_amount) = (*payable + part, returnable_amount - part);
+                }
+                // The bank days since the opening day have booked any payment of a late invoice to this account.
+                limits.exclusion.take_if(|exclusion| {
+                    *exclusion == Exclusion::Late && self.find_opening_day().is_some_and(|day| day < *issue_date)
+                });
             }
+            let record = self.log.find_document(&DocumentKey { issuer: creditor, kind: DocumentKind::Invoice, number });
+            let corrected =
+                state.find_correction(creditor, sequence, &|queue, from, limit| self.log.read_rows(queue, from, limit));
+            let total = corrected.map(|invoice| invoice.amount);
+            drafts.extend(record.map(|record| build_draft(record, total, &items[&sequence], open, &run_holds)));
         }
         drafts.sort_by_key(|draft| (draft.bill.due_date, draft.sequence));
         if is_collected(self.state, self.log, creditor) {
             drafts.iter_mut().for_each(|draft| _ = draft.bill.omit_amount(OmissionCause::Excluded, Amount::MAX));
         }
         let numbers = drafts.iter().map(|draft| draft.bill.number.as_str()).collect();
-        let mut reports = self.list_short_confirmations(&earlier_announcements, &numbers);
+        let mut reports = self.list_short_confirmations(&announcements, &numbers);
         reports.extend(self.list_pending_payments(&state));
-        omit_reported_amounts(&mut drafts, &state, debtor, &reports);
+        let open_holds =
+            BTreeSet::from_iter(held_items.iter().flat_map(|item| &item.shares).map(|share| share.hold.sequence));
+        announcements.retain(|record| open_holds.contains(&record.sequence) && !run_holds.contains(&record.sequence));
+        let holds = HoldTotals::new(&held_items, &self.list_covered_announcements(&announcements));
+        // Each firm's figures bound the account by themselves, so neither credit is deducted from the other's bound.
+        let parts = drafts.iter().flat_map(|draft| &draft.bill.left_out);
+        let unlisted_amount =
+            parts.filter(|part| part.cause == OmissionCause::NotPayable).map(|part| part.amount).sum();
+        let credit = (account.credit - unlisted_amount).max(own_credit - listed_excess) - holds.covered_amount;
+        omit_reported_amounts(&mut drafts, &state, debtor, credit, &reports);
+        let later_drafts = drafts.split_off(drafts.partition_point(|draft| draft.bill.due_date <= selection.due_by));
+        let doubtful_amounts = [
+            (OmissionCause::ExcessAnnouncement, holds.announced_excess),
+            (OmissionCause::PendingCredit, reports.iter().map(|report| report.doubtful_amount).sum()),
+            (OmissionCause::ExcessDispute, holds.disputed_excess),
+        ];
+        let omits_whole_bills = account.source == Source::Books && account.statements[debtor].is_none();
+        omit_doubtful_amounts(&mut drafts, &later_drafts, doubtful_amounts, omits_whole_bills);
         omit_stalled_amount(&mut drafts, &state, debtor);
+        let oldest_announcement = (announcements.into_iter().min_by_key(|record| record.sequence))
+            .map(|record| (record.document.number, to_civil_date(record.booked_at.get_date())));
         let announced_amount: Amount = drafts.iter().map(|draft| draft.announced_amount).sum();
         let mut rest = (selection.max_amount - announced_amount).max(Amount::ZERO);
-        for DraftBill { bill, .. } in &mut drafts {
+        for DraftBill { bill, announced_amount, .. } in &mut drafts {
             selection.obstacle.map(|cause| bill.omit_amount(cause, Amount::MAX));
+            if let Some(amounts) = selection.bill_amounts {
+                let selected_amount = amounts.get(&bill.number).copied().unwrap_or_default().max(Amount::ZERO);
+                bill.omit_amount(OmissionCause::NotSelected, bill.amount + *announced_amount - selected_amount);
+            }
             bill.omit_amount(OmissionCause::NotSelected, bill.amount - rest);
             rest -= bill.amount;
             if selection.is_finished {
@@ -208,15 +306,30 @@ impl Account<'_> {
         }
         let announcements = plan_announcements(&drafts);
         let finish_bill = |draft: DraftBill| Bill { amount: draft.bill.amount + draft.announced_amount, ..draft.bill };
-        BillPlan { bills: drafts.into_iter().map(finish_bill).collect(), announcements, needs_finalization }
+        BillPlan {
+            bills: drafts.into_iter().map(finish_bill).collect(),
+            announcements,
+            needs_finalization,
+            oldest_announcement,
+        }
     }
 
-    /// Returns the peer's open invoices that are due by `due_by`, by sequence number.
-    fn list_due_items(&self, state: &TrustlineState, due_by: Date) -> BTreeMap<u64, Item> {
+    /// Returns the peer's open invoices, by sequence number.
+    fn list_open_items(&self, state: &TrustlineState) -> BTreeMap<u64, Item> {
         let read_rows = |queue, from, limit| self.log.read_rows(queue, from, limit);
         let items = state.list_items(self.view.side.get_opposite(), &read_rows).into_iter();
-        let is_due = |item: &Item| !item.id.is_credit() && item.id.get_due_date() <= to_protocol_date(due_by);
-        items.filter(is_due).map(|item| (item.id.sequence, item)).collect()
+        items.filter(|item| !item.id.is_credit()).map(|item| (item.id.sequence, item)).collect()
+    }
+
+    /// Returns the last day before the peer's bank statements have become its source.
+    fn find_opening_day(&mut self) -> Option<sinbrook_protocol::Date> {
+        let (issuer, kind) = (self.view.side.get_opposite(), DocumentKind::Account);
+        let numbers = self.log.list_numbers(issuer, kind, "source ", usize::MAX).into_iter();
+        let (number, _) = numbers.max_by_key(|(_, sequence)| *sequence)?;
+        match self.log.find_document(&DocumentKey { issuer, kind, number })?.document.body {
+            DocumentBody::Source { source: Source::Bank, posted_through } => posted_through,
+            _ => None,
+        }
     }
 
     /// Applies this firm's `document` to the copy `state`, unless the ledger would refuse it.
@@ -235,13 +348,19 @@ impl Account<'_> {
 
 /// Returns the bill of the invoice `record` and its `item`, of which `final_item` is left once provisional amounts are final. `run_holds` has the
 /// sequence numbers of the run's announcements.
-fn build_draft(record: DocumentRecord, item: &Item, final_item: Option<Item>, run_holds: &[u64]) -> DraftBill {
+fn build_draft(
+    record: DocumentRecord,
+    corrected_total: Option<Amount>,
+    item: &Item,
+    final_item: Option<Item>,
+    run_holds: &[u64],
+) -> DraftBill {
     let mut open = final_item.unwrap_or_else(|| {
         let mut closed = item.clone();
         (closed.remainder, closed.shares) = Default::default();
         closed
     });
-    let total = record.document.get_amount().unwrap_or_default();
+    let total = corrected_total.or(record.document.get_amount()).unwrap_or_default();
     let mut bill = Bill {
         number: record.document.number,
         due_date: to_civil_date(item.id.get_due_date()),
@@ -261,13 +380,16 @@ fn build_draft(record: DocumentRecord, item: &Item, final_item: Option<Item>, ru
     bill.amount -= announced_amount;
     for (cause, mut amount) in open.list_causes() {
         if cause == Cause::Held {
-            let other_amount = open.sum_shares(|hold| hold.reason == HoldReason::Payment) - announced_amount;
+            let other_amount = sum_announced(&open) - announced_amount;
             amount -= announced_amount;
             amount -= bill.omit_amount(OmissionCause::Announced, other_amount.min(amount));
         }
         let cause = match cause {
             Cause::Held if !open.is_unapproved => OmissionCause::Disputed,
             Cause::Held | Cause::Increase => OmissionCause::AwaitingApproval,
+            Cause::Excluded if matches!(open.get_limits().exclusion, Some(Exclusion::Late | Exclusion::Returned)) => {
+                OmissionCause::Unreleased
+            }
             Cause::Excluded => OmissionCause::Excluded,
             Cause::Unconfirmed => OmissionCause::Unconfirmed,
             Cause::Capped => OmissionCause::Reduced,
@@ -279,24 +401,28 @@ fn build_draft(record: DocumentRecord, item: &Item, final_item: Option<Item>, ru
     DraftBill { bill, sequence: item.id.sequence, announced_amount, holdable_amount }
 }
 
-/// Deducts each of `reports` in full from each bill that it names. Money that names no invoice, and unfinished lifts,
-/// are deducted from the oldest due, which the ledger would apply them to.
-fn omit_reported_amounts(drafts: &mut [DraftBill], state: &TrustlineState, debtor: Side, reports: &[ReportedPayment]) {
+/// Deducts each of `reports` in full from each bill that it names. The unapplied `credit`, money beyond its named invoices
+/// and unfinished lifts are deducted from the oldest due, which the ledger would apply them to.
+fn omit_reported_amounts(
+    drafts: &mut [DraftBill],
+    state: &TrustlineState,
+    debtor: Side,
+    credit: Amount,
+    reports: &[ReportedPayment],
+) {
     let mut named_amounts = BTreeMap::<_, Vec<_>>::new();
     for report in reports {
         for number in &report.invoices {
             named_amounts.entry(DocumentKind::Invoice.get_identity(number)).or_default().push(report);
         }
     }
-    let account = state.get_account(debtor.get_opposite());
-    let own_credit = account.statements[debtor].map(|header| header.credit).unwrap_or_default();
     let sum_reports = |cause| {
         (cause, reports.iter().filter(|report| report.cause == cause).map(|report| report.unnamed_amount).sum())
     };
     let locked = state.reservations.iter().filter(|open| !open.is_unlocked && open.get_downstream() == debtor);
     let locked_amount: Amount = locked.filter(|open| open.debtor == debtor).map(|open| open.reserve.amount).sum();
     let mut unnamed_amounts = [
-        (OmissionCause::Credit, account.credit.max(own_credit)),
+        (OmissionCause::Credit, credit),
         sum_reports(OmissionCause::PendingCredit),
         sum_reports(OmissionCause::ShortConfirmation),
         // What is still provisional is reserved by a restore, which may abort.
@@ -307,6 +433,26 @@ fn omit_reported_amounts(drafts: &mut [DraftBill], state: &TrustlineState, debto
             bill.omit_amount(report.cause, report.amount);
         }
         unnamed_amounts.iter_mut().for_each(|(cause, amount)| *amount -= bill.omit_amount(*cause, *amount));
+    }
+}
+
+/// Deducts money that is either counted already or pays another invoice. `later_drafts` are not due and take it first, so
+/// no bill is late for a doubt, and the account is not overpaid. The rest of a partly paid bill would stay announced with
+/// `books` and no payables, so `omits_whole_bills` avoids a part payment for a doubt that a posted day ends.
+fn omit_doubtful_amounts(
+    drafts: &mut [DraftBill],
+    later_drafts: &[DraftBill],
+    amounts: [(OmissionCause, Amount); 3],
+    omits_whole_bills: bool,
+) {
+    let mut later_amount: Amount = later_drafts.iter().map(|draft| draft.bill.amount).sum();
+    for (cause, amount) in amounts {
+        let mut rest = amount - later_amount;
+        let is_whole = omits_whole_bills && cause != OmissionCause::ExcessDispute;
+        for DraftBill { bill, .. } in &mut *drafts {
+            rest -= bill.omit_amount(cause, if is_whole && rest > Amount::ZERO { Amount::MAX } else { rest });
+        }
+        later_amount = (-rest).max(Amount::ZERO);
     }
 }
 

@@ -8,6 +8,7 @@ mod announcements;
 mod archive;
 mod attestation;
 mod bills;
+mod cap;
 mod classification;
 mod entered;
 mod limit;

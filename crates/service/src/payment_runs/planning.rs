@@ -110,7 +110,15 @@ impl Service {
                         ApprovalState::Approved => online_links[&view.link].then_some(OmissionCause::QueuedAtSupplier),
                     };
                     let RunSelection { due_by, is_finished, .. } = selection;
-                    let selection = BillSelection { due_by, references, released, max_amount, obstacle, is_finished };
+                    let selection = BillSelection {
+                        due_by,
+                        references,
+                        released,
+                        max_amount,
+                        bill_amounts: None,
+                        obstacle,
+                        is_finished,
+                    };
                     (account, log.plan_bills(&selection))
                 })?;
                 if !plan.bills.is_empty() {

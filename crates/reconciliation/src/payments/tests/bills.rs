@@ -84,6 +84,20 @@ fn run_bill_step(mill: &mut Mill, step: &str, queued: &mut Vec<Document>) {
             mill.firm.today = parse_day("21");
             (SUPPLIER, build_statement(ItemList::Receivables, to_protocol_date(mill.firm.today), Amount::ZERO, amount))
         }
+        "state-14" | "state-15" => {
+            let day = parse_day(&words[0][6..]);
+            (SUPPLIER, build_statement(ItemList::Receivables, to_protocol_date(day), Amount::ZERO, amount))
+        }
+        "credit-21" => (SUPPLIER, build_statement(ItemList::Receivables, day.add_days(7), amount, Amount(20_000))),
+        "payables-credit" => (OWN_SIDE, build_statement(ItemList::Payables, day.add_days(7), amount, Amount(20_000))),
+        "dated" | "early" => {
+            let value_date = Some(day.add_days(if words[0] == "dated" { 1 } else { -1 }));
+            (SUPPLIER, DocumentBody::Transfer { amount, invoices, announcement: None, value_date })
+        }
+        "return" => {
+            let body = DocumentBody::Invoice { amount, issue_date: Some(day.add_days(-13)), due_date: None };
+            return mill.issue_document(0, SUPPLIER, Document { number: "return 1".into(), body }).unwrap();
+        }
         "payables" => {
             let day = to_protocol_date(words.get(2).map_or(mill.firm.today, |word| parse_day(word)));
             (OWN_SIDE, build_statement(ItemList::Payables, day, Amount::ZERO, amount))
@@ -111,7 +125,15 @@ fn run_bill_script(script: &str) -> (Mill, Vec<Document>) {
 fn plan_bills(mill: &Mill, queued: &[Document], references: &[String]) -> BillPlan {
     let view = AccountView { queued_documents: queued.into(), ..mill.list_views().remove(0) };
     let (due_by, max_amount) = (parse_day("2"), Amount::MAX);
-    let selection = BillSelection { due_by, references, released: &[], max_amount, obstacle: None, is_finished: false };
+    let selection = BillSelection {
+        due_by,
+        references,
+        released: &[],
+        max_amount,
+        bill_amounts: None,
+        obstacle: None,
+        is_finished: false,
+    };
     view.read(mill, |account| account.plan_bills(&selection)).unwrap()
 }
 
@@ -201,6 +223,52 @@ fn pays_only_what_nothing_else_pays() {
         let plan = plan_bills(&mill, &queued, &[]);
         assert_eq!(describe_bills(&plan.bills), expected, "{script}");
         assert_eq!(plan.needs_finalization, script.contains("commit"), "{script}");
+        check_announcements(&mill, &queued, plan);
+    }
+}
+
+#[test]
+#[rustfmt::skip]
+fn account_caps_a_run_whatever_its_money_names() {
+    for (script, expected) in [
+        // Bugs 10401 and 10805.
+        ("announce 100 A; credit 100 A", "B 100 ExcessAnnouncement 100, C 300"),
+        ("announce 200 B; credit 30 B", "A 70 ExcessAnnouncement 30, B 0 Announced 170, C 300"),
+        ("announce 100 A; credit 100 A; later-bill 60", "B 160 ExcessAnnouncement 40, C 300"),
+        ("announce 100 A; credit 100 A; release", "B 200, C 300"),
+        ("books; announce 200 B; state-14 0.01", "A 0 ExcessAnnouncement 100, B 0 Announced 0, C 0 ExcessAnnouncement 300"),
+        ("books; announce 200 B; state-14 0.01; later-bill 200", "A 100, B 0 Announced 0, C 300"),
+        ("books; announce 200 B; pending 200 REF; state-15 0.01", "A 100, B 0 Announced 0, C 300"),
+        ("books; dispute 150 B; state-21 100", "A 50 ExcessDispute 50, B 0 Disputed 100, C 300"),
+        // Bug 10423.
+        ("early 100 A; debit 100 A", "B 100 PendingCredit 100, C 300"),
+        ("early 100 A; pending 100 A; later-bill 500", "B 100 PendingCredit 100, C 300"),
+        ("early 150 B; debit 200 B", "A 0 PendingCredit 100, B 0 PendingCredit 50, C 250 PendingCredit 50"),
+        ("debit 100 A; debit 100.00 A", "A 0 PendingCredit 100, B 100 PendingCredit 100, C 300"),
+        ("debit 100 A; pending 100 A", "A 0 PendingCredit 100, B 200, C 300"),
+        ("debit 100 A; debit 100.00 A; confirm 100 A", "B 100 PendingCredit 100, C 300"),
+        ("announce 100 A; debit 100 A; confirm 100 REF", "B 200, C 300"),
+        ("announce 100 A; debit 70 A; confirm 100 REF", "B 130 PendingCredit 70, C 300"),
+        ("announce 100 A; pending 100 REF; confirm 100 REF", "B 200, C 300"),
+        // Bug 10809.
+        ("debit 100; dated 100 A", "B 200, C 300"),
+        ("debit 100; confirm 100 A", "B 100 PendingCredit 100, C 300"),
+        ("debit 100; dated 90 A", "A 0 PendingCredit 10, B 110 PendingCredit 90, C 300"),
+        // Bugs 10414, 10415 and 11414.
+        ("books; announce 100 A; day 21; credit-21 100", "A 0 Announced 100, B 200, C 300"),
+        ("books; announce 100 A; state-credit 100", "A 0 Announced 100, B 100 Credit 100, C 300"),
+        ("credit 50 B; day 21; payables-credit 50", "A 100, B 150, C 300"),
+        ("credit 100 A; day 21; payables-credit 130", "B 170 Credit 30, C 300"),
+        ("day 21; payables-credit 50; confirm 100 A", "B 150 Credit 50, C 300"),
+        ("books; state-credit 50; payables 150", "A 100, B 150 NotPayable 50, C 300"),
+        // Bugs 10418 and 10806.
+        ("confirm 100 A; return 100; day 21; payables 200", "return 1 100, B 200, C 300"),
+        ("return 100; day 21; payables 200", "return 1 0 NotPayable 100, A 100, B 200, C 300"),
+        ("bank; import 40 D", "D 0 Unreleased 40, A 100, B 200, C 300"),
+    ] {
+        let (mill, queued) = run_bill_script(script);
+        let plan = plan_bills(&mill, &queued, &[]);
+        assert_eq!(describe_bills(&plan.bills), expected, "{script}");
         check_announcements(&mill, &queued, plan);
     }
 }
