@@ -1,5 +1,4 @@
-# Expected failure: bug 12127
-"""A firm with a mistyped currency opens its side first. The trustline never opens; the firm closes its side and corrects the currency. Both firms' openings are then refused for good.
+"""A firm with a mistyped currency opens its side first. The trustline never opens; the firm closes its side and corrects the currency. Both firms' openings and its `reopen` must then open the trustline.
 In the control the other firm's opening is the first."""
 
 import argparse
@@ -34,6 +33,7 @@ def run_scenario(options: argparse.Namespace) -> int:
         set_currency("USD", "EUR")
         assert network.wait_until_synced(30), "the nodes did not connect within 30 s"
         print(open_side(mistyped, other), open_side(other, mistyped))
+        mistyped.send_request("POST", f"/v1/trustlines/{trustline_id}/reopen")
         is_open = driver.wait_until(lambda: other.get_json(f"/v1/trustlines/{trustline_id}")["open"], 3)
         print(f"open after both firms have EUR: expected True, got {is_open}")
         return int(not is_open)

@@ -1,4 +1,3 @@
-# Expected failure: bug 11110
 # Not in CI: it measures time
 """One export ends 3,500 pending bank credits that name 100 invoices each. Applying that single entry takes quadratic time on the engine's thread,
 so both nodes answer nothing for tens of seconds: an invoice for another partner is neither saved nor queued within 2 s (L7, O13, B6)."""

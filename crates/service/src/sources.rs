@@ -248,11 +248,6 @@ impl Service {
         let build_documents = move |node: &Node| {
             let build_document = |(index, mut invoice): (usize, String)| {
                 let trustline = node.get_trustline(link);
-                if trustline.record.ledger_version < 7 {
-                    return Err(ServiceError::invalid(
-                        "the peer runs an older release; hold the invoice with a dispute instead",
-                    ));
-                }
                 node.match_spelling(link, Some(trustline.side), &mut invoice);
                 let body = DocumentBody::Exclude { invoice, exclusion: excluded.then_some(Exclusion::Other) };
                 Ok((link, Document { number: format!("{prefix} #{index}"), body }))

@@ -1,5 +1,7 @@
 //! Pending credits and questions: news of money that the source does not have yet.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::account::{MAX_POSTED_AGE_DAYS, MAX_TRANSFER_DAYS};
@@ -131,6 +133,7 @@ impl Allocator<'_> {
             self.review_records(Queue::Questions(creditor), |_| true);
         }
         self.items.get_account_mut(creditor).review_date = None;
+        self.buffer_named_rows(creditor);
         self.review_records(Queue::Pending(creditor), |_| true);
         let (queue, posted_day) = (Queue::Announced(creditor), self.items.get_posted_day(creditor));
         while let Some((position, Row::Announced(names))) = self.load_row(queue, 0)
@@ -139,6 +142,22 @@ impl Allocator<'_> {
             self.items.changes.write_row((queue, position), None);
             names.into_iter().for_each(|(name, amount)| self.change_named_amount(creditor, name, None, -amount));
         }
+    }
+
+    /// Buffers the rows of [`Queue::Named`] that the pending credits up to the posted day of `creditor` name. Their positions
+    /// are hashes, so inserting them one by one would take quadratic time. It changes no row, and counts as no scan.
+    fn buffer_named_rows(&mut self, creditor: Side) {
+        let (posted_day, mut rows) = (self.items.get_posted_day(creditor), BTreeMap::new());
+        let read_stored = |queue, from, limit| self.history.read_rows(queue, from, limit);
+        let records = self.items.changes.read_rows(Queue::Pending(creditor), Position::MIN, usize::MAX, &read_stored);
+        let records = records.into_iter().filter_map(|(_, row)| row.into_pending_record());
+        for (position, _) in
+            records.filter(|record| Some(record.credit.day) <= posted_day).flat_map(|record| record.names)
+        {
+            let key = (Queue::Named(creditor), position);
+            rows.extend(self.find_row(key).map(|row| (key, Some(row))));
+        }
+        self.items.changes.write_rows(rows);
     }
 
     /// Evaluates the account of `creditor` again, in an entry that posts no day.
@@ -204,16 +223,6 @@ impl Allocator<'_> {
         {
             from = position.get_next();
             end_debit(self, position, row);
-        }
-    }
-
-    /// Ends the debtor's own debits that its list of payables through `listed_day` has, if no posted day can. The list
-    /// bounds their invoices from here on, so the trustline must have each of those.
-    pub(super) fn end_listed_debits(&mut self, creditor: Side, listed_day: Date) {
-        if self.items.get_account_mut(creditor).never_posts_days() {
-            self.end_own_debits(creditor, listed_day.add_days(MAX_TRANSFER_DAYS - 1), |allocator, record| {
-                record.names.iter().all(|&(position, _)| allocator.find_named_invoice(creditor, position).is_some())
-            });
         }
     }
 

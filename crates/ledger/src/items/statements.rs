@@ -47,7 +47,12 @@ impl Allocator<'_> {
         for invoice in &invoices {
             let open = statement.get_open_amount(invoice, &header).filter(|open| *open < invoice.remainder);
             let Some(open) = open else { continue };
-            account.count_early_decrease(invoice, invoice.remainder - open, day);
+            // A complete export posts an invoice at its total, also if a part was paid before the ledger had it.
+            if self.rules >= EntryRules::Version11 && !invoice.get_limits().is_stated && open > Amount::ZERO {
+                account.posted_volume.add_amount(open - invoice.remainder);
+            } else {
+                account.count_early_decrease(invoice, invoice.remainder - open, day);
+            }
             partly_paid.extend((open > Amount::ZERO).then_some((invoice.id.sequence, (invoice, open))));
         }
         account.update_early_share();
@@ -103,9 +108,6 @@ impl Allocator<'_> {
         (account.statements[creditor.get_opposite()], account.payables_credit) = (Some(header), statement.credit);
         self.review_own_debits(creditor);
         let ends_reports = self.rules >= EntryRules::Version11;
-        if ends_reports {
-            self.end_listed_debits(creditor, header.posted_through);
-        }
         let capped_sequences = self.review_payable_caps(creditor, header.posted_through);
         let unlisted_amounts = self.review_unlisted_amounts(creditor, header.posted_through);
         self.update_invoices(creditor, |invoice| {

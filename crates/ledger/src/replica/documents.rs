@@ -39,23 +39,8 @@ impl Replica {
         self.outbox.add_request(position, request, self.may_have_untracked_documents);
         if self.phase == Phase::Disconnected {
             self.queue_document(position, clocks, effects);
-        } else if self.record.ledger_version < 7 {
-            self.store_with_named_invoice(position, effects);
         }
         Some(position)
-    }
-
-    /// Stores a hold or an exclusion together with the pending invoice that it names. A peer before version 7 takes that
-    /// invoice only as a plain one, which would be clearable if a crash lost the other document.
-    fn store_with_named_invoice(&mut self, position: u64, effects: &mut dyn Effects) {
-        let Some(document) = self.outbox.get(position).map(PendingDocument::get_document) else { return };
-        let is_restriction = matches!(document.body, DocumentBody::Hold { .. } | DocumentBody::Exclude { .. })
-            && document.get_creditor(self.side) == Some(self.side);
-        let number = document.get_named_invoices().first().filter(|_| is_restriction);
-        let invoice = number.and_then(|number| self.outbox.list_matches(DocumentKind::Invoice, number).next());
-        if let Some((invoice_position, _)) = invoice {
-            [invoice_position, position].into_iter().for_each(|position| self.store_document(position, effects));
-        }
     }
 
     fn add_document(&mut self, mut submission: Submission, effects: &mut dyn Effects) -> Result<u64, SubmitError> {

@@ -33,7 +33,7 @@ impl Replica {
         self.send_message(LedgerMessage::Hello(self.sign_head(self.record.state.head, effects)), effects);
     }
 
-    /// Sends the entries from `first_sequence` on: a window of them, or one batch to a peer of 0.4.0. No entry is sent
+    /// Sends the entries from `first_sequence` on: a window of them. No entry is sent
     /// twice on one connection, so a frame of requests cannot make this node read and queue more than its log.
     pub(super) fn answer_fetch(&mut self, first_sequence: u64, effects: &mut dyn Effects) -> Result<(), Violation> {
         let violation = || {
@@ -45,7 +45,7 @@ impl Replica {
             return Err(violation());
         }
         (self.acknowledged_count, self.sent_count) = (first_sequence, self.sent_count.max(first_sequence - 1));
-        let window = if self.needs_peer_upgrade() { 0 } else { (WINDOW_ENTRIES - MAX_BATCH_ENTRIES) as u64 };
+        let window = (WINDOW_ENTRIES - MAX_BATCH_ENTRIES) as u64;
         while self.sent_count < self.durable_head.entry_count.min(first_sequence + window) {
             let first_sequence = self.sent_count + 1;
             let mut batch = effects.read_entries(self.connection.link, first_sequence, MAX_BATCH_ENTRIES);
@@ -152,7 +152,7 @@ impl Replica {
         self.check_key_policy(entry, effects)?;
         // Earlier rules would let a set-off pass this node's holds.
         let is_upgrade = matches!(entry.operation, Operation::Upgrade { .. });
-        if self.is_synced() && !self.needs_peer_upgrade() && entry.rules < self.get_entry_rules() && !is_upgrade {
+        if self.is_synced() && entry.rules < self.get_entry_rules() && !is_upgrade {
             return Err("a new entry has the rules of an earlier ledger version".into());
         }
         // Nothing can check the entries of a lost key. They precede the one that names the current key.

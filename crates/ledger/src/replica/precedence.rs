@@ -84,11 +84,6 @@ impl Replica {
         self.outbox.unblock_documents();
     }
 
-    /// Returns whether the peer's release lacks the explicit set-off, so that it cannot wait for this node's holds.
-    pub fn needs_peer_upgrade(&self) -> bool {
-        self.record.ledger_version < super::SET_OFF_VERSION
-    }
-
     /// Returns whether this end allows no new reservation and no `SetOff`. The node must then keep the trustline out of
     /// clearing, because loop detection does not know the cause.
     pub fn is_clearing_paused(&self) -> bool {

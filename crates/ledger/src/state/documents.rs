@@ -111,6 +111,11 @@ impl DocumentRules<'_> {
         if profile.name.is_empty() || profile.currency.is_empty() {
             return Err(Rejection::Invalid("a profile needs a name and a currency".into()));
         }
+        // No amount is booked before both sides have opened, so the first side may still correct its currency.
+        let is_peer_new = self.state.parties[self.issuer.get_opposite()].profile.currency.is_empty();
+        if is_peer_new && self.entry.rules >= EntryRules::Version11 {
+            return Ok(());
+        }
         let mut currencies = self.state.parties.0.iter().map(|party| &party.profile.currency);
         match currencies.find(|currency| !currency.is_empty() && **currency != profile.currency) {
             Some(currency) => Err(Rejection::Invalid(format!(

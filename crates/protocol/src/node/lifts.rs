@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::effects::Effect;
 use super::{Node, RequestId};
 use crate::identity::LiftId;
-use crate::ledger::{Direction, Operation, Outcome, Reservation, Reserve, Settle, Side};
+use crate::ledger::{Direction, Outcome, Reservation, Reserve, Settle, Side};
 use crate::lift::{LiftOutput, LiftRequest, NextHop, ReservationStatus, Signal};
 use crate::wire::Message;
 use crate::{Amount, LinkId, Time};
@@ -172,10 +172,6 @@ impl Node {
     fn send_signal(&mut self, now: Time, link: LinkId, lift_id: LiftId, mut signal: Signal) {
         let replica = &self.links[link.get_index()].replica;
         let Some(reservation) = replica.get_latest_state().find_reservation(lift_id) else { return };
-        if signal == Signal::Unlock && replica.record.ledger_version < Operation::Unlock(lift_id).get_ledger_version() {
-            // Release 0.4.0 cannot decode an unlock.
-            signal = Signal::Poll;
-        }
         if let (Signal::Decided(verdict, consent), Side::Follower) = (&mut signal, replica.side) {
             *consent = Some(replica.compute_consent(reservation, *verdict, self.effects.signer.as_ref()));
         }

@@ -59,6 +59,29 @@ impl Log {
 }
 
 #[test]
+fn first_side_corrects_its_currency_until_the_peer_opens() {
+    for rules in [EntryRules::Version10, EntryRules::Version11] {
+        let mut log = Log { replay: Replay::new(TrustlineId([0; 16])), now: Time(0), rules };
+        log.issue_document(SELLER, "1", build_open("USD")).unwrap();
+        assert!(log.issue_document(BUYER, "1", build_open("EUR")).is_err());
+        assert_eq!(log.issue_document(SELLER, "2", build_open("EUR")).is_ok(), rules == EntryRules::Version11);
+        assert_eq!(log.issue_document(BUYER, "2", build_open("EUR")).is_ok(), rules == EntryRules::Version11);
+    }
+}
+
+#[test]
+fn part_payment_before_the_first_statement_keeps_the_window_open() {
+    for (rules, clearable) in [(EntryRules::Version10, 0), (EntryRules::Version11, 100)] {
+        let mut log = Log::with_rules(rules);
+        log.import_invoice("A", 400, 80, true).unwrap();
+        log.issue_statement(build_header(95), &[("A", 100)]).unwrap();
+        assert_eq!(log.get_debt(), [100, clearable]);
+        log.issue_statement(build_header(96), &[("A", 70)]).unwrap();
+        assert_eq!(log.get_debt(), [70, 0]);
+    }
+}
+
+#[test]
 fn payment_for_an_ended_announcement_takes_no_second_release_key() {
     for rules in [EntryRules::Version10, EntryRules::Version11] {
         for is_released in [false, true] {
@@ -325,15 +348,12 @@ fn corrected_total_is_clearable_once_approved() {
 }
 
 #[test]
-fn own_debit_ends_by_the_list_of_payables_and_by_no_credit_note() {
+fn own_debit_outlasts_a_later_credit_note() {
     let mut log = create_one_way_log();
     log.issue_valid(BUYER, build_pending(100, 105, &[], CreditOrigin::OwnDebit));
     log.set_day(130);
     log.issue_valid(SELLER, build_credit_note(10, None));
     assert_eq!(log.get_debt(), [390, 290]);
-    log.set_day(131);
-    log.issue_statement(build_payables_header(131), &[("A", 290)]).unwrap();
-    assert_eq!((log.get_debt(), log.get_seller_account().pending_count), ([390, 290], 0));
 }
 
 #[test]
