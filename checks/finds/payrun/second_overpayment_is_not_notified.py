@@ -1,4 +1,3 @@
-# Expected failure: bug 10422
 """Two firms trade both ways, and each has overpaid the other. The attention list has two items, and the webhook never gets the second."""
 
 import driver

@@ -1,4 +1,3 @@
-# Expected failure: bug 10421
 """A node runs for two seconds with a clock that is a week ahead, while its peer is offline. No daily summary ever lists the bills that set-offs pay in the following week."""
 
 import time

@@ -1,4 +1,3 @@
-# Expected failure: bug 11108
 # Not in CI: it takes minutes or gigabytes
 """Over 20,000 queued invoices are refused. The webhook then omits the excess refusals, and for 30 days every attention item of a
 less urgent kind, such as a bank transfer that needs a decision (K8)."""

@@ -31,6 +31,8 @@ pub struct LinkStatus {
     pub is_blocked: bool,
     /// Why it has done so.
     pub block_note: Option<String>,
+    /// The last attempt to connect has failed because one of the two firms refuses the other's key.
+    pub is_key_refused: bool,
     /// This firm has written the peer off.
     pub is_written_off: bool,
     /// The connected peer has another version of loop detection.

@@ -5,6 +5,7 @@ use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::node::PeerClearing;
 use sinbrook_protocol::{LinkId, Node, Signer, TrustlineId};
 use sinbrook_reports::attention::{self, AttentionFilter, AttentionItem, NodeStatus};
+use sinbrook_reports::connection::DisconnectionCause;
 use sinbrook_reports::{Cursor, LedgerReader, LinkStatus, Page, PeerOutage, ReportError, Snapshot, Trustline};
 use sinbrook_store::database::Reader;
 use utoipa::ToSchema;
@@ -95,6 +96,9 @@ impl Service {
             let view = node.get_trustline(link);
             let connection = (!view.is_connected).then(|| peers.get_connection(view.record.peer_key));
             LinkStatus {
+                is_key_refused: connection
+                    .as_ref()
+                    .is_some_and(|status| status.cause == Some(DisconnectionCause::KeyRefused)),
                 absence: connection
                     .map(|status| PeerOutage { since: status.since, cause: status.message.unwrap_or_default() }),
                 lost_entry_count: node.find_lost_entry_count(link),

@@ -142,7 +142,11 @@ impl Collector<'_> {
         let since = status.absence.as_ref().map(|absence| absence.since);
         self.add_item(
             trustline.link.0.into(),
-            AttentionItem { since, ..AttentionItem::new(kind, trustline, None, message) },
+            AttentionItem {
+                since,
+                level: status.is_key_refused.into(),
+                ..AttentionItem::new(kind, trustline, None, message)
+            },
         );
     }
 

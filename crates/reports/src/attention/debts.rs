@@ -14,7 +14,11 @@ impl Collector<'_> {
             true => format!("your debt to {}", trustline.get_peer_label()),
             false => format!("the debt of {} to you", trustline.get_peer_label()),
         };
-        let build_item = |kind, amount, message| AttentionItem::new(kind, trustline, Some(amount), message);
+        let direction = Some(trustline.get_direction(debtor.get_opposite()));
+        let build_item = |kind, amount, message| AttentionItem {
+            direction,
+            ..AttentionItem::new(kind, trustline, Some(amount), message)
+        };
         let (debt, limit, held_amount) =
             (state.get_debt(debtor), state.get_limit(debtor), state.get_held_amount(debtor));
         if debt > limit {
@@ -45,11 +49,17 @@ impl Collector<'_> {
         let (account, name) = (trustline.record.state.get_account(creditor), trustline.get_peer_label());
         let AccountSummary { credit, increase_amount, paid_set_off_amount, .. } = account;
         let (is_creditor, order) = (creditor == trustline.side, i64::from(trustline.link.0) * 2 + creditor as i64);
-        let mut add_item =
-            |kind, amount, message| self.add_item(order, AttentionItem::new(kind, trustline, amount, message));
         // With the source `typed`, nothing else books a pending credit.
         let count =
             if account.source == Source::Typed { account.creditor_pending_count } else { account.question_count };
+        let mut add_item = |kind, amount: Option<Amount>, message| {
+            let (direction, level) =
+                (Some(trustline.get_direction(creditor)), amount.map_or(count.into(), |amount| amount.0));
+            self.add_item(
+                order,
+                AttentionItem { direction, level, ..AttentionItem::new(kind, trustline, amount, message) },
+            );
+        };
         if is_creditor && count > 0 {
             let message = format!("Bank transfers of {name} that need a decision: {count}.");
             add_item(AttentionKind::OpenTransfer, None, message);

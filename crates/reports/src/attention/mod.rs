@@ -5,6 +5,7 @@ mod debts;
 mod documents;
 mod lifts;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jiff::Timestamp;
@@ -19,7 +20,7 @@ use self::lifts::describe_overdue_set_off;
 use super::awaited::list_awaited_set_offs;
 use super::cursor::{Cursor, build_page};
 use super::snapshot::Trustline;
-use super::{LedgerReader, LinkStatus, Page, PeerReference, ReportError, Search};
+use super::{Direction, LedgerReader, LinkStatus, Page, PeerReference, ReportError, Search};
 
 /// How long a duplicate node stays in the list after it was last seen.
 const DUPLICATE_MAX_AGE: Duration = Duration::from_hours(24);
@@ -130,6 +131,12 @@ pub struct AttentionItem {
     since: Option<Timestamp>,
     /// What is wrong, in full sentences.
     pub message: String,
+    /// The account, for the kinds that a trustline can have for each of its two.
+    #[serde(skip)]
+    direction: Option<Direction>,
+    /// See [`Self::get_level`].
+    #[serde(skip)]
+    level: i64,
 }
 
 /// What concerns the whole node.
@@ -277,7 +284,20 @@ impl AttentionItem {
         // Each split and each refusal is an event of its own.
         let since =
             self.since.filter(|_| matches!(self.kind, AttentionKind::SplitLift | AttentionKind::RefusedDocument));
-        hash_text(&format!("{:?} {:?} {:?} {since:?}", self.kind, self.trustline_id, self.number))
+        let account = if self.direction == Some(Direction::Payable) { " payable" } else { "" };
+        hash_text(&format!("{:?} {:?} {:?} {since:?}{account}", self.kind, self.trustline_id, self.number))
+    }
+
+    /// Returns a number that rises when the problem needs a person again, or `None` if it comes and goes in everyday
+    /// work. `unapproved_bills` has the last bill of each trustline that awaits this firm's approval.
+    pub fn get_level(&self, unapproved_bills: &BTreeMap<TrustlineId, i64>) -> Option<i64> {
+        match self.kind {
+            AttentionKind::Held if self.direction == Some(Direction::Payable) => {
+                unapproved_bills.get(&self.trustline_id?).copied()
+            }
+            AttentionKind::Held | AttentionKind::PeerOffline | AttentionKind::NotCaughtUp if self.level == 0 => None,
+            _ => Some(self.level),
+        }
     }
 
     fn new(kind: AttentionKind, trustline: &Trustline, amount: Option<Amount>, message: String) -> Self {
@@ -291,6 +311,8 @@ impl AttentionItem {
             amount,
             since: None,
             message,
+            direction: None,
+            level: 0,
         }
     }
 
@@ -308,6 +330,8 @@ impl AttentionItem {
                 amount: None,
                 since: None,
                 message,
+                direction: None,
+                level: 0,
             },
         }
     }

@@ -32,7 +32,7 @@ impl SetOffExports {
         if trustline.assumed_final_at.is_some() && date <= last_date {
             let (connection, sequence) = (&snapshot.connection, state.head.entry_count + 1);
             if let Some(notice) = NoticeRow::find(connection, trustline.link, date)? {
-                payments = reader.list_payments(date, &notice.read_part(connection, sequence, sequence)?)?;
+                payments = reader.list_payments(date, &notice.read_part(connection, sequence, sequence + 1)?)?;
             }
         }
         let reversals = self.list_assumed_payments(trustline).map(|old| Payment { amount: -old.amount, ..old.clone() });

@@ -8,7 +8,7 @@ mod list;
 
 use std::time::Duration;
 
-pub use bills::{SetOffBill, list_set_off_bills};
+pub use bills::{SetOffBill, SetOffCursors, find_unapproved_bills, list_set_off_bills};
 pub(super) use content::{Notice, NoticeLine, read_settled_claims};
 pub use list::{ListedNotice, NoticeFilter, list_notices};
 use rusqlite::{Connection, Row, params};

@@ -137,8 +137,12 @@ impl<'a> BookedLog<'a> {
     ) -> Result<TrustlineState, ReportError> {
         self.spill_rows(MAX_STORED_ROWS)?;
         let state = self.state.clone();
-        if let Some(time) = assumed_final_at {
-            match self.book_entry(&build_finalization(&state, time), find_document) {
+        // Each entry finalizes one direction.
+        for debtor in Side::ALL {
+            let Some(time) = assumed_final_at.filter(|_| state.get_provisional_amount(debtor) > Amount::ZERO) else {
+                continue;
+            };
+            match self.book_entry(&build_finalization(&self.state, time), find_document) {
                 // Restores have reserved all of it.
                 Ok(_) | Err(ReportError::Rejected(_)) => {}
                 Err(error) => return Err(error),

@@ -9,6 +9,7 @@ use super::completeness::{build_synced_status, get_noon, request_journal};
 use super::exports::NAMES;
 use super::fixture::*;
 use crate::exports::{BookedExports, EarlierSetOffs, ExportRequest, LegacyExports, SetOffExports};
+use crate::notices::{SetOffCursors, list_set_off_bills};
 use crate::{ExportScope, LinkStatus, ReportError};
 
 /// Exports the days from `first_day` to `last_day` of January while the exporter's clock shows noon of `today`, records
@@ -301,4 +302,18 @@ fn period_that_release_0_4_0_has_skipped_stops_exports_and_attestations() {
     assert_eq!([1, 3].map(|day| resolve_day(&network, exports, day, None).ok()), [Some(sequences[0]), None]);
     assert_eq!([2, 4].map(|day| export_days(&network, exports, [day, day, 5])), [&["02 2.00 S1"][..], &[]]);
     assert_eq!(resolve_day(&network, exports, 3, None), Ok(sequences[2]));
+}
+
+#[test]
+fn summary_has_each_set_off_once_whatever_its_booking_time() {
+    let (mut network, mut cursors) = (create_network(), SetOffCursors::new());
+    let mut list_amounts = |network: &Network| {
+        let (bills, new_cursors) = list_set_off_bills(&network.read_books(0).1, &cursors, get_noon(9)).unwrap();
+        cursors.extend(new_cursors);
+        Vec::from_iter(bills.iter().map(|bill| bill.set_off.to_string()))
+    };
+    network.append_lift(2, 0, 1, 10);
+    assert_eq!(list_amounts(&network), [""; 0]);
+    network.append_lift(2, 0, 2, 20);
+    assert_eq!([(); 2].map(|()| list_amounts(&network)), [&["20.00"][..], &[]]);
 }

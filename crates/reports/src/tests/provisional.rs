@@ -4,14 +4,13 @@ use std::io::Cursor;
 
 use serde_json::{Value, json};
 use sinbrook_protocol::ledger::{
-    Direction, Document, DocumentBody, HoldReason, Operation, Rejection, Reserve, Setting,
+    Direction, Document, DocumentBody, HoldReason, Operation, Rejection, Reserve, Setting, Side,
 };
 use sinbrook_protocol::{Amount, Time};
 
 use super::awaited::sum_postings;
 use super::fixture::*;
-use super::numbered_exports::export_days;
-use super::numbered_exports::request_export;
+use super::numbered_exports::{export_days, request_export};
 use crate::cleared::{Interval, list_cleared};
 use crate::exports::{BookedExports, SetOffExports};
 use crate::feed::list_changes;
@@ -210,4 +209,17 @@ fn repeat_of_a_stale_export_leaves_the_reversal_to_the_next_period() {
     assert_eq!([[3, 3, 5], [1, 2, 5]].map(|days| export_days(&network, exports, days)), [&files[1][..], &files[0]]);
     assert_eq!(sum_assumed(exports), Amount(7_000));
     assert_eq!((export_days(&network, exports, [4, 4, 5]).len(), sum_assumed(exports)), (4, Amount::ZERO));
+}
+
+#[test]
+fn provisional_amounts_of_a_departed_peer_are_final_in_both_directions() {
+    let mut network = create_network();
+    network.append_lift(0, 1, 1, 100);
+    network.issue_document(1, 0, "B1", build_invoice(50, 10));
+    network.append_lift(1, 0, 2, 30);
+    let state = &network.read_books(0).1.trustlines[0].record.state;
+    assert!(Side::ALL.into_iter().all(|debtor| state.get_provisional_amount(debtor) > Amount::ZERO));
+    network.departures.insert(network.get_trustline_id(1), Time(network.now.0));
+    let rows = export_days(&network, &mut SetOffExports::default(), [1, 2, 3]);
+    assert_eq!(rows, ["01 60.00 S1", "01 40.00 S2", "01 -30.00 B1"]);
 }

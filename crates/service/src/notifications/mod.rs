@@ -4,7 +4,7 @@
 
 mod delivery;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,8 +14,11 @@ use serde_json::json;
 use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
 use sinbrook_protocol::storage::{Record, format_setting_key};
 use sinbrook_protocol::{Amount, Time};
-use sinbrook_reports::attention::{AttentionFilter, AttentionItem, AttentionKind};
-use sinbrook_reports::notices::{SetOffBill, get_first_provisional_date, list_set_off_bills};
+use sinbrook_reports::attention::{AttentionFilter, AttentionKind};
+use sinbrook_reports::notices::{
+    SetOffBill, SetOffCursors, find_unapproved_bills, get_first_provisional_date, list_set_off_bills,
+};
+use sinbrook_store::database::Reader;
 use sinbrook_store::local_settings::{LocalSettings, NotificationChannel};
 use utoipa::ToSchema;
 
@@ -27,10 +30,8 @@ const CHECK_INTERVAL: Duration = Duration::from_mins(1);
 const RETRY_DELAY: Duration = Duration::from_mins(10);
 /// The most items of one notification. The rest follows in further ones.
 const MAX_ITEM_COUNT: usize = 1000;
-/// The most items of the attention list that are compared.
-const MAX_ATTENTION_COUNT: usize = 20_000;
-/// These come and go in everyday work.
-const ROUTINE_KINDS: [AttentionKind; 3] = [AttentionKind::Held, AttentionKind::PeerOffline, AttentionKind::NotCaughtUp];
+/// The most items of the attention list that are read at once.
+const ATTENTION_PAGE_SIZE: usize = 20_000;
 
 /// A channel, and how its deliveries have gone.
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -48,10 +49,23 @@ pub struct ChannelStatus {
 struct Progress {
     /// The keys of the attention items that are reported and still listed.
     reported: BTreeSet<String>,
-    /// The end of the last summary.
+    /// Their last levels, unless those are zero.
+    #[serde(default)]
+    levels: BTreeMap<String, i64>,
+    /// When the last summary was made.
     summarized_at: Option<Time>,
+    /// A summary has stored a cursor for each trustline with a set-off, as a setting of its own.
+    #[serde(default)]
+    has_cursors: bool,
     delivered_at: Option<Timestamp>,
     error: Option<String>,
+}
+
+impl Progress {
+    fn set_reported(&mut self, key: String, level: i64) {
+        self.levels.extend((level != 0).then(|| (key.clone(), level)));
+        self.reported.insert(key);
+    }
 }
 
 fn describe_bill(SetOffBill { peer, number, set_off, remainder }: &SetOffBill) -> String {
@@ -140,44 +154,81 @@ impl Service {
         };
         progress.error = result.as_ref().err().map(ToString::to_string);
         if progress != old_progress {
-            let key = format_setting_key(PROGRESS_SECTION, channel.get_kind());
-            let record = Record { key, stamp: read_wall_clock(), value: serde_json::to_vec(&progress).ok() };
-            self.engine.update(|node| node.write_record(record)).await;
+            self.write_progress(PROGRESS_SECTION, [(channel.get_kind(), progress)]).await;
         }
         result
     }
 
+    async fn write_progress(&self, section: &str, values: impl IntoIterator<Item = (impl ToString, impl Serialize)>) {
+        let records = Vec::from_iter(values.into_iter().map(|(key, value)| Record {
+            key: format_setting_key(section, &key.to_string()),
+            stamp: read_wall_clock(),
+            value: serde_json::to_vec(&value).ok(),
+        }));
+        self.engine.update(|node| records.into_iter().for_each(|record| node.write_record(record))).await;
+    }
+
+    /// Sends each item that is new, or whose level has risen.
     async fn send_attention(&self, channel: &NotificationChannel, progress: &mut Progress) -> Result<(), ServiceError> {
-        let mut items = self.list_attention(AttentionFilter::default(), None, MAX_ATTENTION_COUNT).await?.items;
-        items.retain(|item| !ROUTINE_KINDS.contains(&item.kind));
-        progress.reported = &progress.reported & &items.iter().map(AttentionItem::compute_key).collect();
-        items.retain(|item| !progress.reported.contains(&item.compute_key()));
-        for chunk in items.chunks(MAX_ITEM_COUNT) {
-            let text = Vec::from_iter(chunk.iter().map(|item| item.message.as_str())).join("\n");
-            progress.delivered_at =
-                Some(self.deliver_items(channel, ("attention", "needs attention"), text, json!(chunk)).await?);
-            progress.reported.extend(chunk.iter().map(AttentionItem::compute_key));
+        let (mut cursor, mut listed_keys) = (None, BTreeSet::new());
+        loop {
+            let page = self.list_attention(AttentionFilter::default(), cursor, ATTENTION_PAGE_SIZE).await?;
+            let (books, mut unapproved_bills) = (self.books.clone(), BTreeMap::new());
+            if page.items.iter().any(|item| item.kind == AttentionKind::Held) {
+                unapproved_bills =
+                    self.read_ledger(move |ledger| Ok(books.run_query(ledger, find_unapproved_bills)?)).await?;
+            }
+            let mut new_items = Vec::new();
+            for item in &page.items {
+                let (key, Some(level)) = (item.compute_key(), item.get_level(&unapproved_bills)) else { continue };
+                if progress.reported.contains(&key) && progress.levels.get(&key).is_none_or(|old| *old >= level) {
+                    progress.set_reported(key.clone(), level);
+                } else {
+                    new_items.push((item, key.clone(), level));
+                }
+                listed_keys.insert(key);
+            }
+            for chunk in new_items.chunks(MAX_ITEM_COUNT) {
+                let items = Vec::from_iter(chunk.iter().map(|(item, ..)| item));
+                let text = Vec::from_iter(items.iter().map(|item| item.message.as_str())).join("\n");
+                progress.delivered_at =
+                    Some(self.deliver_items(channel, ("attention", "needs attention"), text, json!(items)).await?);
+                chunk.iter().for_each(|(_, key, level)| progress.set_reported(key.clone(), *level));
+            }
+            let Some(next_cursor) = page.next_cursor else { break };
+            cursor = Some(next_cursor.parse().map_err(ServiceError::internal)?);
         }
+        progress.reported.retain(|key| listed_keys.contains(key));
+        progress.levels.retain(|key, _| listed_keys.contains(key));
         Ok(())
     }
 
-    /// Sends the set-offs since the last summary, once a day after the cut-off. The first summary covers 24 hours.
+    /// Sends the set-offs that no summary has, once a day after the cut-off. The first summary covers 24 hours.
     async fn send_summary(&self, channel: &NotificationChannel, progress: &mut Progress) -> Result<(), ServiceError> {
         let (books, now) = (self.books.clone(), read_wall_clock());
-        let start = progress.summarized_at.unwrap_or(now - Duration::from_hours(24));
-        if get_first_provisional_date(start) >= get_first_provisional_date(now)
+        if progress.summarized_at.map(get_first_provisional_date) == Some(get_first_provisional_date(now))
             || self.read_freshness().await == crate::Freshness::Restored
         {
             return Ok(());
         }
-        let list_bills =
-            move |ledger: &_| Ok(books.run_query(ledger, |snapshot| list_set_off_bills(snapshot, start, now))?);
-        for chunk in self.read_ledger(list_bills).await?.chunks(MAX_ITEM_COUNT) {
+        let first_start = progress.summarized_at.filter(|time| *time <= now).unwrap_or(now - Duration::from_hours(24));
+        let start = if progress.has_cursors { Time(i64::MIN) } else { first_start };
+        let section = format!("summarized_{}", channel.get_kind());
+        let read_section = section.clone();
+        let list_bills = move |ledger: &Reader| {
+            let parse_row = |(id, bytes): (String, Vec<u8>)| id.parse().ok().zip(serde_json::from_slice(&bytes).ok());
+            let cursors =
+                SetOffCursors::from_iter(ledger.read_settings(&read_section)?.into_iter().filter_map(parse_row));
+            Ok(books.run_query(ledger, |snapshot| list_set_off_bills(snapshot, &cursors, start))?)
+        };
+        let (bills, cursors) = self.read_ledger(list_bills).await?;
+        for chunk in bills.chunks(MAX_ITEM_COUNT) {
             let text = Vec::from_iter(chunk.iter().map(describe_bill)).join("\n");
             let titles = ("daily_summary", "bills that no longer need paying");
             progress.delivered_at = Some(self.deliver_items(channel, titles, text, json!(chunk)).await?);
         }
-        progress.summarized_at = Some(now);
+        self.write_progress(&section, cursors).await;
+        (progress.summarized_at, progress.has_cursors) = (Some(now), true);
         Ok(())
     }
 

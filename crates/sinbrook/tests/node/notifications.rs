@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use hmac::{Hmac, KeyInit, Mac};
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use sinbrook_engine::transport::DisconnectionCause;
 
 use crate::answers::list_field;
 use crate::documents::Firms;
@@ -119,4 +120,30 @@ fn email_reaches_each_recipient_and_sends_no_password_without_tls() {
     for part in ["RCPT TO:<a@example.com>", "RCPT TO:<b@example.com>", "Bakery: needs attention", "your debt to Mill"] {
         assert!(texts[2].contains(part), "{texts:?}");
     }
+}
+
+#[test]
+fn webhook_gets_each_bill_that_awaits_approval_and_a_refused_key() {
+    let firms = &Firms::launch();
+    let Firms { mill, bakery, .. } = firms;
+    let (address, messages) = start_server(|stream| serve_http(stream, 200));
+    let url = format!("http://{address}/hook");
+    // Setting the channel again checks it at once.
+    let wait_for_item = |text: &str| {
+        let old_count = messages.lock().unwrap().len();
+        let channel = json!({"kind": "webhook", "url": url, "secret": "secret"});
+        let _: Value = bakery.client.put("/v1/notifications", &channel).unwrap();
+        wait_until("the item has arrived", || {
+            messages.lock().unwrap()[old_count..].iter().any(|body| body.contains(text))
+        });
+    };
+    bakery.run_json(&["limit", "Mill", "--daily-approval-limit", "1"]);
+    for (number, text) in [("C", "11.00 of your debt"), ("D", "22.00 of your debt")] {
+        mill.post_invoice(firms.trustline, number, "11").unwrap();
+        wait_until("the bill is held", || list_field(bakery, "/v1/attention", "message").to_string().contains(text));
+        wait_for_item(text);
+    }
+    mill.run_json(&["block", "Bakery"]);
+    crate::relays::wait_for_cause(bakery, firms.trustline, DisconnectionCause::KeyRefused);
+    wait_for_item("peer_offline");
 }

@@ -18,7 +18,7 @@ pub enum NotificationChannel {
     Email {
         /// `smtps://HOST` for TLS, or `smtp://HOST` for STARTTLS, each with an optional `:PORT`.
         server: String,
-        /// The login at that server, which a hosted firm needs. Without one, `smtp` also works without TLS.
+        /// The login at that server, which a hosted firm needs. Without one, `smtp` to this computer has no TLS.
         username: Option<String>,
         /// Its password.
         secret: Option<String>,
