@@ -1,4 +1,3 @@
-# Expected failure: bug 10408
 """Nobody books the supplier's bank for five weeks. The connector attests the day 30 days ago anyway, which ends the report of a received payment, and the customer's run pays that bill again."""
 
 import contextlib

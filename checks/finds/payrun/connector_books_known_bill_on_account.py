@@ -1,4 +1,3 @@
-# Expected failure: bug 10412
 """The customer's books have the bill INV-0417 as 417, which the import matches. The connector books its set-off on account, so every payment run deducts that set-off a second time."""
 
 import contextlib

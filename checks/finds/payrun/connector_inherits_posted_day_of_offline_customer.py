@@ -1,4 +1,3 @@
-# Expected failure: bug 12109
 """A firm that has attested yesterday with the source typed connects Xero, whose bank is booked only up to 10 days ago. One customer is offline, so the connector attests yesterday, and an invoice that Xero does not show as paid yet is set off.
 In the control that customer is online."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10428
 """The directory connector is set up again on a directory that it has used before. It imports that morning's export, which lacks the set-offs that were booked by hand since, and their debt returns."""
 
 import os

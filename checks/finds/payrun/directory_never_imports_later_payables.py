@@ -1,4 +1,3 @@
-# Expected failure: bug 10405
 """The payables are exported an hour after the receivables, and each day has a set-off. The directory connector then never imports them, reports success, and a run pays a bill that they show as paid."""
 
 import csv

@@ -1,4 +1,3 @@
-# Expected failure: bug 10427
 """The connector is set up again for the same books, which needs --exports-are-booked. A set-off that is reversed two days after its booking then stops nothing, and its debt returns."""
 
 import driver

@@ -1,4 +1,3 @@
-# Expected failure: bug 10413
 """In Tryton, a credit note in USD cancels an invoice in USD. The connector refuses the invoice and counts the credit note, so the nodes show less than the books and a run underpays."""
 
 import datetime

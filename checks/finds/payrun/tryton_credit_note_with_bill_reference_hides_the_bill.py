@@ -1,4 +1,3 @@
-# Expected failure: bug 12124
 """A customer's Tryton has a supplier's credit note under the reference of its bill. The set-off of 300 is then never applied to that bill, which stays due in full.
 The control gives the credit note another reference."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 12133
 """A customer's Tryton has 200 open of a bill, of which 300 are set off. The whole set-off stays on account, so Tryton still shows 200 to pay.
 In the control 300 are open."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 12117
 """A supplier takes a new name, and its customer's Xero gets a new contact beside the old one. The import matches the bill by the new name, and the set-off is booked on the old contact.
 In the control the supplier keeps its name."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 12108
 """Xero has a partner as two contacts: one by its name for bills, and one by its account code for sales. The bill's set-off is booked on the sales contact, the bill stays due, and a run deducts it again.
 The control has one contact."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10608
 """On some network drives, a move into a directory does not change its mtime. The connector then takes the old export for a new one.
 
 The script models that by keeping the mtime of `booked`. --trigger none updates it, as ext4 and NTFS do.

@@ -1,4 +1,3 @@
-# Expected failure: bug 10602
 """Tryton marks an invoice for collection by direct debit in a structured field. The connector ignores it, and sets the invoice off.
 
 --trigger none leaves the field false. It needs trytond with trytond-account-payment on PATH, and TRYTON_TEMPLATE.

@@ -1,4 +1,3 @@
-# Expected failure: bug 10601
 """Tryton keeps an invoice posted after its receivable has moved to another party. The connector sets it off with the old party.
 
 --trigger delegate: the wizard Delegate Lines. --trigger payee: the field Alternative Payee. --trigger none: neither.

@@ -1,4 +1,3 @@
-# Expected failure: bug 10604
 """Xero omits an archived contact from GET Contacts, but lists its invoices. They are set off, and the set-off is never booked.
 
 --trigger none leaves the contact active.

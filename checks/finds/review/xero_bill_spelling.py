@@ -1,4 +1,3 @@
-# Expected failure: bug 10603
 """The import takes the bill 417 for the invoice INV-0417, which lets it be set off. The booking does not, so the bill stays open in Xero.
 
 --bill-number INV-0417 leaves the trigger out. With --bill-number 999 the import finds no match, and nothing is set off.

@@ -1,4 +1,3 @@
-# Expected failure: bug 10606
 """A new Xero app has 1,000 calls a day for each organisation. The node's own schedule needs 1,440 for idle books.
 
 The script advances the node's clocks through 24 hours, and starts no run itself. --daily-limit 5000 leaves the trigger out.

@@ -1,4 +1,3 @@
-# Expected failure: bug 10607
 """Xero's idempotency keys belong to the app. Both ends of a trustline derive the same key, so with one app the second is refused.
 
 --trigger none gives each firm its own client id.

@@ -3,6 +3,7 @@
 //! Such a file does not show which set-offs it has, so the two sides take turns. The node writes a file of set-offs only
 //! after an import, and imports nothing until that file is in `booked` and a later day's export has arrived.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -19,7 +20,7 @@ use sinbrook_platform::files::{attach_path, read_text_file, write_private_file};
 use sinbrook_reports::exports::{AccountingLayout, Booking, BookingLine};
 use utoipa::ToSchema;
 
-use crate::{Books, Connector, ConnectorError, OpenItems, ReadRequest, Result, subtract_days};
+use crate::{Books, Connector, ConnectorError, Matcher, OpenItems, ReadRequest, Result, subtract_days};
 
 /// A file that was modified more recently may still grow.
 const QUIET_PERIOD: Duration = Duration::from_mins(5);
@@ -27,6 +28,12 @@ const PENDING_DIRECTORY: &str = "set-offs";
 const BOOKED_DIRECTORY: &str = "booked";
 /// Has the lines of each file of set-offs: as `NAME.pending`, and as `NAME.booked` once the file was seen in `booked`.
 const RECORD_DIRECTORY: &str = ".sinbrook";
+/// In that directory: the day on which the node saw the last move into `booked`, if the file system has not dated it.
+const BOOKED_DAY_FILE: &str = "booked-day";
+/// In that directory: it exists once payables were exported, which each later day then needs.
+const PAYABLES_MARKER_FILE: &str = "has-payables";
+/// Set-offs wait for an export at most this many days, which covers a weekly schedule.
+const MAX_EXPORT_AGE_DAYS: u16 = 8;
 
 /// A directory into which a program exports `receivables-DAY.csv` and `payables-DAY.csv`.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -61,6 +68,21 @@ fn list_names(directory: &Path) -> Result<Vec<String>> {
 
 fn read_modification_time(path: &Path) -> Result<SystemTime> {
     Ok(fs::metadata(path).and_then(|metadata| metadata.modified()).map_err(attach_path(path))?)
+}
+
+/// Returns the counterparty and the number of each row of `file`, in its order.
+fn list_row_keys(file: &ParsedFile) -> Vec<(&String, &String)> {
+    let items = [&file.items, &file.payments, &file.allocated_payments, &file.debits].into_iter().flatten();
+    let skipped_rows = file.skipped.iter().map(|item| (item.row, (&item.counterparty, &item.number)));
+    let rows = items.map(|item| (item.row, (&item.counterparty, &item.number))).chain(skipped_rows);
+    BTreeMap::from_iter(rows).into_values().collect()
+}
+
+/// Returns whether `file` ends within the `previous` export, as if its exporter had died at the end of a row.
+fn may_be_cut(file: &ParsedFile, previous: &ParsedFile) -> bool {
+    let (keys, previous_keys) = (list_row_keys(file), list_row_keys(previous));
+    let lacks_last_row = previous_keys.last().is_some_and(|key| !keys.contains(key));
+    lacks_last_row && keys.last().is_none_or(|key| previous_keys.contains(key))
 }
 
 impl DirectorySettings {
@@ -123,50 +145,95 @@ impl DirectorySettings {
         Ok(lines)
     }
 
-    fn read_open_items(&self, request: &ReadRequest) -> Result<OpenItems> {
-        if let Some(name) = self.find_pending_file()? {
-            return Ok(OpenItems::Waiting(format!(
-                "Book {PENDING_DIRECTORY}/{name}, and move it to {BOOKED_DIRECTORY}."
-            )));
-        }
-        // A move into a directory sets its time, by the clock that also dates the exports.
+    /// Returns the time and the day of the last move into `booked`. A move sets the time of that directory, by the clock that
+    /// also dates the exports, but not on each network drive.
+    fn read_booking_time(&self, today: Date) -> Result<(SystemTime, Date)> {
         let booked_at = read_modification_time(&self.path.join(BOOKED_DIRECTORY))?;
-        let booked_day = Offset::UTC.to_datetime(Timestamp::try_from(booked_at).unwrap_or(Timestamp::MAX)).date();
-        let names = list_names(&self.path)?;
-        let list_exports = |side: FileSide| {
-            names.iter().filter_map(move |name| {
-                let lower_name = name.to_lowercase();
-                let day = lower_name.strip_prefix(&format!("{side}-"))?.strip_suffix(".csv")?.parse::<Date>().ok()?;
-                // East of UTC, an export can have tomorrow's date.
-                (subtract_days(day, 1) <= request.today).then_some((day, name))
-            })
-        };
-        let missing = OpenItems::Waiting(format!("No finished export is named after a day later than {booked_day}."));
-        let Some((day, _)) = list_exports(FileSide::Receivables).max().filter(|(day, _)| *day > booked_day) else {
+        let mut booked_day = Offset::UTC.to_datetime(Timestamp::try_from(booked_at).unwrap_or(Timestamp::MAX)).date();
+        let records = self.path.join(RECORD_DIRECTORY);
+        let names = list_names(&records)?;
+        if names.iter().any(|name| name == BOOKED_DAY_FILE) {
+            booked_day = booked_day.max(serde_json::from_str(&read_text_file(&records.join(BOOKED_DAY_FILE))?)?);
+        }
+        // A file of set-offs is written after the day in its name.
+        let booked_names = names.iter().filter(|name| name.ends_with(".booked"));
+        if booked_names.filter_map(|name| name.get(..10)?.parse::<Date>().ok()).any(|day| day >= booked_day) {
+            write_private_file(&records, BOOKED_DAY_FILE, &serde_json::to_string(&today)?)?;
+            booked_day = booked_day.max(today);
+        }
+        Ok((booked_at, booked_day))
+    }
+
+    /// Returns the names of the exports of `side`, by their days.
+    fn list_exports(&self, side: FileSide, today: Date) -> Result<BTreeMap<Date, Vec<String>>> {
+        let mut exports = BTreeMap::<_, Vec<_>>::new();
+        for name in list_names(&self.path)? {
+            let parse_day = |name: &str| name.strip_prefix(&format!("{side}-"))?.strip_suffix(".csv")?.parse().ok();
+            // East of UTC, an export can have tomorrow's date.
+            if let Some(day) = parse_day(&name.to_lowercase()).filter(|day| subtract_days(*day, 1) <= today) {
+                exports.entry(day).or_default().push(name);
+            }
+        }
+        Ok(exports)
+    }
+
+    /// Reads the latest day that has all its exports, unless it may lack a booked set-off.
+    fn read_open_items(&self, request: &ReadRequest) -> Result<OpenItems> {
+        let (booked_at, booked_day) = self.read_booking_time(request.today)?;
+        let booked_day = booked_day.max(request.manual_booking_day.unwrap_or(booked_day));
+        let sides = [FileSide::Receivables, FileSide::Payables];
+        let exports = [self.list_exports(sides[0], request.today)?, self.list_exports(sides[1], request.today)?];
+        let marker_path = self.path.join(RECORD_DIRECTORY).join(PAYABLES_MARKER_FILE);
+        if !exports[1].is_empty() && !marker_path.exists() {
+            write_private_file(&self.path.join(RECORD_DIRECTORY), PAYABLES_MARKER_FILE, "")?;
+        }
+        let needs_payables = marker_path.exists();
+        let last_day = exports[0].keys().copied().rfind(|day| !needs_payables || exports[1].contains_key(day));
+        let last_day = last_day.unwrap_or(booked_day).max(booked_day);
+        let kinds = if needs_payables { "both receivables and payables" } else { "receivables" };
+        if last_day < subtract_days(request.today, MAX_EXPORT_AGE_DAYS) {
+            let advice = format!("; to go on without payables, delete their exports and {marker_path:?}");
+            let advice = if needs_payables { &advice } else { "" };
+            return Err(ConnectorError(format!("no day after {last_day} has an export of {kinds}{advice}")));
+        }
+        let missing =
+            OpenItems::Waiting(format!("No finished export of {kinds} is named after a day later than {booked_day}."));
+        if last_day == booked_day {
             return Ok(missing);
-        };
+        }
         let mut files = Vec::new();
-        for side in [FileSide::Receivables, FileSide::Payables] {
-            for (_, name) in list_exports(side).filter(|(other_day, _)| *other_day == day) {
-                let format = FormatOptions { side: Some(side), ..request.format.clone() };
-                let Some(file) = self.read_export(&self.path.join(name), format, booked_at)? else {
-                    return Ok(missing);
-                };
+        for (side, exports) in sides.into_iter().zip(&exports) {
+            let format = FormatOptions { side: Some(side), ..request.format.clone() };
+            let read_export = |name, booked_at| self.read_export(&self.path.join(name), format.clone(), booked_at);
+            let previous_name = exports.range(..last_day).next_back().map(|(_, names)| &names[0]);
+            let previous = previous_name.and_then(|name| read_export(name, SystemTime::UNIX_EPOCH).ok()?);
+            for name in exports.get(&last_day).into_iter().flatten() {
+                let Some(file) = read_export(name, booked_at)? else { return Ok(missing) };
+                if previous.as_ref().is_some_and(|previous| may_be_cut(&file, previous)) {
+                    return Ok(OpenItems::Waiting(format!(
+                        "{name} lacks the last rows of the export before it, so it may be cut off. The next export decides."
+                    )));
+                }
                 files.push(file);
             }
         }
-        let posted_through = subtract_days(day.min(request.today), request.posting_delay_days);
-        Ok(OpenItems::Complete { files, posted_through })
+        let posted_through = subtract_days(last_day.min(request.today), request.posting_delay_days);
+        Ok(OpenItems::Complete { files, posted_through, warning: None })
     }
 }
 
 impl Connector for DirectorySettings {
     fn read_books(&mut self, request: &ReadRequest) -> Result<Books> {
-        let open_items = self.read_open_items(request)?;
+        let open_items = match self.find_pending_file()? {
+            Some(name) => {
+                OpenItems::Waiting(format!("Book {PENDING_DIRECTORY}/{name}, and move it to {BOOKED_DIRECTORY}."))
+            }
+            None => self.read_open_items(request).unwrap_or_else(OpenItems::Unreadable),
+        };
         Ok(Books { open_items, booked_lines: self.read_booked_lines()? })
     }
 
-    fn book_set_offs(&mut self, bookings: &[Booking], file: &str) -> Result<bool> {
+    fn book_set_offs(&mut self, bookings: &[Booking], file: &str, _: &Matcher) -> Result<bool> {
         let Some(last_day) = bookings.iter().map(|booking| booking.date).max() else { return Ok(false) };
         let lines = serde_json::to_string(&Vec::from_iter(bookings.iter().flat_map(|booking| &booking.lines)))?;
         let (name, records) = (format!("{last_day}-{}.csv", hash_text(&lines)), self.path.join(RECORD_DIRECTORY));

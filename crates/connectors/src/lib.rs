@@ -4,30 +4,31 @@
 //! interrupted at any step, and the next one continues. All calls block.
 
 mod directory;
+mod matches;
 pub mod outbound;
+mod posted_day;
 mod tryton;
 mod xero;
+
+use std::time::Duration;
 
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use sinbrook_formats::import::item::SideDecision;
-use sinbrook_formats::import::matching::is_same_firm;
 use sinbrook_formats::import::{FileSide, FormatOptions, ImportError, ParsedFile};
-use sinbrook_formats::table::is_equal_ignoring_case;
 use sinbrook_platform::files::FileError;
 use sinbrook_reports::exports::{Booking, BookingLine, ExportOptions, parse_reference};
 use utoipa::ToSchema;
 
 pub use directory::DirectorySettings;
+pub use matches::Matcher;
 use outbound::OutboundPolicy;
 pub use tryton::TrytonSettings;
 pub use xero::{XeroAuthorization, XeroSettings};
 
 const MAX_READ_COUNT: usize = 5;
-/// Without evidence of a later day, the posted day is this old, at which nothing is clearable.
-const UNPROVEN_AGE_DAYS: u8 = 30;
 /// Closed invoices of this many days before the posted day are listed, which shows that their customers were not omitted.
-const CLOSED_INVOICE_DAYS: u8 = 60;
+const CLOSED_INVOICE_DAYS: u16 = 60;
 
 /// Why a connector has stopped, for the owner. It never has a credential.
 #[derive(Debug, thiserror::Error)]
@@ -59,13 +60,17 @@ pub struct ReadRequest {
     /// The current day in UTC.
     pub today: Date,
     /// The owner attests that each payment and credit note is in the books this many days after its date.
-    pub posting_delay_days: u8,
+    pub posting_delay_days: u16,
     /// The day up to which these books were attested before.
     pub posted_through: Option<Date>,
+    /// The last day on which set-offs may have been booked without the connector.
+    pub manual_booking_day: Option<Date>,
     /// Earlier entries of set-offs may be left out.
     pub first_booking_date: Option<Date>,
     /// The firm's currency, name and confirmed layouts.
     pub format: FormatOptions,
+    /// Finds the trustline and the document of each row.
+    pub matcher: Matcher,
 }
 
 impl ReadRequest {
@@ -75,13 +80,6 @@ impl ReadRequest {
             return Ok(());
         }
         Err(ConnectorError(format!("the company's currency {currency} is not that of this firm")))
-    }
-
-    /// Returns the posted day of books that show their bank statements as booked through `proven_day`.
-    fn select_posted_day(&self, proven_day: Option<Date>) -> Date {
-        let proven_day = proven_day.min(Some(subtract_days(self.today, self.posting_delay_days)));
-        let oldest_day = subtract_days(self.today, UNPROVEN_AGE_DAYS);
-        proven_day.max(self.posted_through).map_or(oldest_day, |day| day.max(oldest_day))
     }
 }
 
@@ -101,9 +99,13 @@ pub enum OpenItems {
         files: Vec<ParsedFile>,
         /// They have all payments and credit notes up to this day.
         posted_through: Date,
+        /// Why that day is not later, if the owner has to act.
+        warning: Option<String>,
     },
     /// They are uncertain until what this sentence says has happened.
     Waiting(String),
+    /// They cannot be read for this cause. Set-offs can still be booked.
+    Unreadable(ConnectorError),
 }
 
 /// A session with an accounting program.
@@ -113,7 +115,7 @@ pub trait Connector: Send {
 
     /// Books those of `bookings` that the books lack, and completes what an earlier call has left. `file` has the same
     /// in the layout of [`Program::get_export_options`]. Returns whether [`Self::read_books`] would now show more.
-    fn book_set_offs(&mut self, bookings: &[Booking], file: &str) -> Result<bool>;
+    fn book_set_offs(&mut self, bookings: &[Booking], file: &str, matcher: &Matcher) -> Result<bool>;
 }
 
 /// An accounting program, with what is needed to reach it.
@@ -148,6 +150,11 @@ impl Program {
     /// Returns whether each line of a notice is an entry of its own, so that an interruption can leave some unbooked.
     pub fn has_separate_lines(&self) -> bool {
         matches!(self, Self::Xero(_))
+    }
+
+    /// Returns the time between two scheduled runs. A run takes at least 16 of the 1,000 daily calls of a new Xero app.
+    pub fn get_run_interval(&self) -> Duration {
+        Duration::from_mins(if matches!(self, Self::Xero(_)) { 60 } else { 15 })
     }
 
     /// Checks the settings against `policy`, and starts a session.
@@ -201,24 +208,7 @@ fn split_description(description: &str) -> Option<(&str, &str)> {
     parse_reference(reference).map(|_| (reference, number))
 }
 
-/// Returns the `parties` with the account code of `booking`, or else with its peer's name. `get_labels` returns a party's
-/// name and code.
-fn find_parties<'a, T>(parties: &'a [T], booking: &Booking, get_labels: fn(&T) -> [Option<&String>; 2]) -> Vec<&'a T> {
-    let is_code =
-        |label: &String| booking.account_code.as_ref().is_some_and(|code| is_equal_ignoring_case(code, label));
-    let has_name = |party: &&T| get_labels(party)[0].is_some_and(|name| is_same_firm(name, &booking.peer_name));
-    let matches = Vec::from_iter(parties.iter().filter(|party| get_labels(party).into_iter().flatten().any(is_code)));
-    if matches.is_empty() { parties.iter().filter(has_name).collect() } else { matches }
-}
-
-fn describe_party_count(count: usize, booking: &Booking) -> String {
-    format!(
-        "{count} parties match {:?}; give its trustline the code of its party as the account code",
-        booking.peer_name
-    )
-}
-
 /// Returns the day `day_count` days before `date`.
-fn subtract_days(date: Date, day_count: u8) -> Date {
+fn subtract_days(date: Date, day_count: u16) -> Date {
     date.saturating_sub(jiff::Span::new().days(day_count))
 }

@@ -1,11 +1,14 @@
 """The watched directory, on real nodes."""
 
 import os
+from dataclasses import dataclass
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
 
-from nodes import Network, wait_until
+import pytest
+
+from nodes import Network, Node, wait_until
 
 
 def set_time(path: Path, day: date, hour: int) -> None:
@@ -74,3 +77,87 @@ def test_takes_turns_and_ignores_unfinished_repeated_and_old_files(network: Netw
     (directory / "booked" / path.name).unlink()
     set_time(directory / "booked", network.today - timedelta(days=1), 9)
     assert run_connector(550) == "" and not list((directory / "set-offs").iterdir())
+
+
+@dataclass
+class Exchange:
+    """The mill watches `directory`, and the bakery types its invoices."""
+
+    network: Network
+    mill: Node
+    bakery: Node
+    directory: Path
+
+    def export_rows(self, side: str, *rows: str) -> None:
+        """Each of `rows` has a number and an amount."""
+        path, day = self.directory / f"{side}-{self.network.today}.csv", self.network.first_day
+        header = "counterparty,invoice date,invoice number,amount due\n"
+        path.write_text(header + "".join(f"Bakery,{day},{row}\n" for row in rows))
+        set_time(path, self.network.today, 2)
+
+    def run_connector(self) -> tuple[Decimal, str]:
+        """Returns the balance, and the run's error or what it has waited for."""
+        status = self.mill.run_connector()
+        self.network.wait_until_synced()
+        return Decimal(self.mill.get_trustline(self.bakery)["balance"]), status["error"] or status["waiting_for"] or ""
+
+    def set_off_bill(self) -> None:
+        self.bakery.run_command("invoice", "Mill", "B-1", "300")
+        wait_until("the bill is set off", lambda: not self.bakery.list_open_amounts(self.mill, "receivable"))
+
+    def count_pending_files(self) -> int:
+        return len(list((self.directory / "set-offs").iterdir()))
+
+
+@pytest.fixture
+def exchange(network: Network, tmp_path: Path) -> Exchange:
+    """The bakery owes 1,000, less a credit note of 100."""
+    exchange = Exchange(network, network.add_node("Mill"), network.add_node("Bakery"), tmp_path / "exchange")
+    network.open_trustline(exchange.mill, exchange.bakery)
+    exchange.directory.mkdir()
+    options = "--layout odoo --collected-customers none --posting-delay-days 1"
+    exchange.mill.run_command("connector", "directory", str(exchange.directory), *options.split())
+    set_time(exchange.directory / "booked", network.today, 12)
+    network.advance_day()
+    exchange.export_rows("receivables", "M-1,1000", "C-1,-100")
+    assert exchange.run_connector() == (900, "")
+    return exchange
+
+
+@pytest.mark.parametrize("rows", [[], ["M-1,1000"]])
+def test_imports_a_shortened_export_only_after_a_second_one(exchange: Exchange, rows: list[str]) -> None:
+    exchange.network.advance_day()
+    exchange.export_rows("receivables", *rows)
+    balance, message = exchange.run_connector()
+    assert balance == 900 and "may be cut off" in message
+    exchange.network.advance_day()
+    exchange.export_rows("receivables", *rows)
+    assert exchange.run_connector() == (1000 * len(rows), "")
+
+
+def test_needs_payables_although_the_exporter_deletes_old_files(exchange: Exchange) -> None:
+    exchange.export_rows("payables")
+    assert exchange.run_connector() == (900, "")
+    exchange.network.advance_day()
+    for path in exchange.directory.glob("*.csv"):
+        path.unlink()
+    exchange.export_rows("receivables", "M-1,800", "C-1,-100")
+    balance, message = exchange.run_connector()
+    assert balance == 900 and "both receivables and payables" in message
+    exchange.export_rows("payables")
+    assert exchange.run_connector() == (700, "")
+
+
+@pytest.mark.parametrize("rows", [["M-1,unreadable", "C-1,-100"], ["M-1,1000", "M-1,5", "C-1,-100"]])
+def test_writes_set_offs_although_the_import_fails(exchange: Exchange, rows: list[str]) -> None:
+    exchange.set_off_bill()
+    exchange.network.advance_day()
+    exchange.export_rows("receivables", *rows)
+    assert exchange.mill.run_connector()["error"]
+    assert exchange.count_pending_files() == 1
+
+
+def test_reports_an_exporter_that_has_stopped(exchange: Exchange) -> None:
+    for _ in range(9):
+        exchange.network.advance_day()
+    assert "has an export of receivables" in exchange.mill.run_connector()["error"]

@@ -311,3 +311,27 @@ def test_books_once_after_crashes_an_old_disk_and_edits(pair: Pair, tmp_path: Pa
     mill.run_command("connector", "remove")
     assert PASSWORD not in files[0].read_text()
     assert len(mill.run_command(*export).splitlines()) == 1
+
+
+def test_follows_a_second_bank_account_a_quoted_reference_and_a_delegated_bill(pair: Pair) -> None:
+    mill, books, network = pair.mill, pair.books, pair.network
+    (books.accounts["SECOND"],) = books.call_model("account.account.copy", [books.accounts["BANK"]], {"code": "SECOND"})
+    books.post_transfer("Market", Decimal(5), network.today, bank="SECOND")
+
+    # The bill goes to a factor after its set-off.
+    pair.set_off_invoices(300)
+    (bill,) = books.list_records("account.invoice", "lines_to_pay", ["type", "=", "in"])
+    values = {"journal": books.journals["expense"], "party": books.get_party("Factor")[0], "description": ""}
+    books.run_wizard(
+        "account.move.line.delegate", "account.move.line", bill["lines_to_pay"], "delegate", {"start": values}
+    )
+    assert mill.run_connector()["error"] is None
+    pair.check_books()
+    assert books.sum_lines(["party.name", "=", "Factor"]) == 0
+
+    reference = books.list_set_offs()[0]["description"].removeprefix("Set-off ")
+    books.post_transfer("Bakery", Decimal(100), network.today, "1", f"{reference} 1")
+    pair.check_books()
+    assert mill.run_connector()["posted_through"] == str(network.first_day)
+    books.post_transfer("Market", Decimal(5), network.today, bank="SECOND")
+    assert mill.run_connector()["posted_through"] == str(network.today - timedelta(days=1))

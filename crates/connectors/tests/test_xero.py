@@ -425,7 +425,6 @@ def test_books_once_although_a_bill_precedes_its_late_overpayment(
     pair.check_books()
 
 
-@pytest.mark.xfail(reason="bug 9503", raises=AssertionError, strict=True)
 def test_imports_a_receipt_that_quotes_a_set_off(pair: Pair) -> None:
     pair.set_off_bill("B-1", "300")
     assert pair.mill.run_connector()["error"] is None
@@ -434,3 +433,60 @@ def test_imports_a_receipt_that_quotes_a_set_off(pair: Pair) -> None:
     pair.advance_day()
     error = pair.mill.run_connector()["error"]
     assert (error, pair.mill.get_trustline(pair.bakery)["peer"]["clearable"]) == (None, "0.00")
+
+
+def test_imports_an_overpayment_that_quotes_a_set_off(pair: Pair) -> None:
+    books = pair.xero.books
+    pair.set_off_bill("B-1", "300")
+    pair.check_books()
+    request = {"Type": "RECEIVE-OVERPAYMENT", "Contact": books.records["Contacts"][0], "Date": str(pair.network.today)}
+    item = {"Description": books.list_set_offs()[0][0], "LineAmount": 50}
+    books.create_overpayment({**request, "BankAccount": {"AccountID": "bank"}, "LineItems": [item]})["IsReconciled"] = (
+        True
+    )
+    assert (pair.mill.run_connector()["error"], pair.get_balance()) == (None, 650)
+
+
+def test_allocates_to_a_late_bill_of_an_archived_contact_under_another_spelling(pair: Pair) -> None:
+    books, day = pair.xero.books, pair.network.today
+    books.add_record("Contacts", Name="Cafe", ContactStatus="ARCHIVED")
+    cafe = pair.network.add_node("Cafe")
+    pair.network.open_trustline(pair.mill, cafe)
+    pair.network.open_trustline(cafe, pair.bakery)
+    cafe.run_command("invoice", "Mill", "INV-0417", "300", "--issue-date", str(day))
+    pair.bakery.run_command("invoice", "Cafe", "B-1", "300")
+    wait_until("the loop is cleared", lambda: pair.get_balance() == 700)
+    # A loop's notice has the day of its cut-off.
+    for _ in range(2):
+        pair.advance_day()
+    assert (pair.mill.run_connector()["error"], len(books.list_set_offs())) == (None, 2)
+    books.add_document("ACCPAY", "Cafe", "417", 300, day)
+    assert pair.mill.run_connector()["error"] is None
+    assert books.list_open_amounts("ACCPAY", "Cafe") == {}
+
+
+def test_books_set_offs_although_the_import_fails(pair: Pair) -> None:
+    pair.set_off_bill("B-1", "300")
+    for amount in [10, 20]:
+        pair.add_document("ACCREC", "M-2", amount)
+    assert "another row shows" in pair.mill.run_connector()["error"]
+    assert pair.xero.books.list_open_amounts("ACCPAY", "Bakery") == {}
+    assert "another row shows" in pair.mill.run_connector()["error"]
+    assert len(pair.xero.books.list_set_offs()) == 2
+
+
+def test_attests_the_earliest_day_of_all_bank_accounts(pair: Pair) -> None:
+    books, network = pair.xero.books, pair.network
+    pair.add_document("ACCREC", "M-9", 50, "Market")
+    books.record_transfer("ACCREC", "M-9", 5, network.today, "second")
+    for _ in range(10):
+        pair.advance_day()
+    books.record_transfer("ACCREC", "M-9", 5, network.today)
+    status = pair.mill.run_connector()
+    assert status["posted_through"] == str(network.first_day) and '"second" has no entry' in status["warnings"][0]
+
+    # Any reconciled row shows how far that account is booked.
+    fee = {"BankAccount": {"AccountID": "second"}, "Total": 1, "Status": "AUTHORISED", "IsReconciled": True}
+    books.add_record("BankTransactions", Date=network.today - timedelta(days=2), **fee)
+    status = pair.mill.run_connector()
+    assert (status["posted_through"], status["warnings"]) == (str(network.today - timedelta(days=3)), [])

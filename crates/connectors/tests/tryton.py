@@ -90,14 +90,20 @@ class Books:
         return supplier_number or str(self.call_model("account.invoice.read", ids, ["number"])[0]["number"])
 
     def post_transfer(
-        self, party_name: str, amount: Decimal, day: date, number: str | None = None, description: str = ""
+        self,
+        party_name: str,
+        amount: Decimal,
+        day: date,
+        number: str | None = None,
+        description: str = "",
+        bank: str = "BANK",
     ) -> None:
         """Books a receipt, or with a negative `amount` a payment, and applies it to the invoice with `number`."""
         party, account = self.get_party(party_name)[0], self.accounts["receivable" if amount > 0 else "payable"]
         debit, credit = max(amount, Decimal(0)), max(-amount, Decimal(0))
         lines = [
             {"account": account, "party": party, "debit": credit, "credit": debit, "description": description},
-            {"account": self.accounts["BANK"], "debit": debit, "credit": credit},
+            {"account": self.accounts[bank], "debit": debit, "credit": credit},
         ]
         period = self.find_id("account.period", ["start_date", "<=", day], ["end_date", ">=", day])
         move = {"journal": self.journals["cash"], "period": period, "date": day, "lines": [["create", lines]]}

@@ -80,7 +80,7 @@ class Books:
     def __init__(self) -> None:
         accounts = [
             {"AccountID": code.lower(), "Code": code, "Type": "BANK", "Status": "ACTIVE", "CurrencyCode": "EUR"}
-            for code in [CLEARING_CODE, "BANK"]
+            for code in [CLEARING_CODE, "BANK", "SECOND"]
         ]
         resources = "Invoices CreditNotes Overpayments Prepayments Payments Contacts BankTransactions"
         self.records: dict[str, list[Record]] = {"Accounts": accounts, **{name: [] for name in resources.split()}}
@@ -158,12 +158,12 @@ class Books:
             self.reduce_document(document, request["Amount"])
         return request
 
-    def record_transfer(self, kind: str, number: str, amount: object, day: object) -> Record:
+    def record_transfer(self, kind: str, number: str, amount: object, day: object, account: str = "bank") -> Record:
         """Reconciles a row of a bank statement with an invoice or a bill."""
         (invoice,) = [
             item for item in self.records["Invoices"] if (item["Type"], item["InvoiceNumber"]) == (kind, number)
         ]
-        request = {"Invoice": invoice, "Account": {"AccountID": "bank"}, "Date": str(day), "IsReconciled": True}
+        request = {"Invoice": invoice, "Account": {"AccountID": account}, "Date": str(day), "IsReconciled": True}
         return self.create_payment({**request, "Amount": Decimal(str(amount))})
 
     def list_open_amounts(self, kind: str, name: str) -> dict[str, Decimal]:
@@ -251,6 +251,7 @@ class Xero(ThreadingHTTPServer):
             for record in self.books.records[resource]
             if all(matches_condition(record, condition) for condition in conditions)
             and ("Statuses" not in query or record["Status"] in query["Statuses"].split(","))
+            and (record.get("ContactStatus") != "ARCHIVED" or query.get("includeArchived") == "true")
         ]
         if "page" not in query:
             return {resource: records}

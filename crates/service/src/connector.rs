@@ -9,15 +9,17 @@ use jiff::Timestamp;
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 pub use sinbrook_connectors::XeroAuthorization;
-use sinbrook_connectors::{Books, Connector, ConnectorError, OpenItems, Program, ReadRequest};
-use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
-use sinbrook_formats::import::{FormatOptions, ParsedFile};
+use sinbrook_connectors::{Books, Connector, ConnectorError, Matcher, OpenItems, Program, ReadRequest};
+use sinbrook_formats::calendar::{read_wall_clock, to_civil_date, to_timestamp};
+use sinbrook_formats::import::{FormatOptions, ImportError, ParsedFile};
 use sinbrook_platform::files::{read_text_file, write_private_file};
 use sinbrook_protocol::Node;
-use sinbrook_protocol::ledger::Source;
-use sinbrook_reconciliation::import::ImportOptions;
+use sinbrook_protocol::ledger::{DocumentBody, ItemList, Source};
+use sinbrook_reconciliation::import::{ImportOptions, match_export_rows};
+use sinbrook_reconciliation::payments::AccountView;
 use sinbrook_reports::ReportError;
-use sinbrook_reports::exports::{BookingLine, BookingPlan};
+use sinbrook_reports::exports::{Booking, BookingLine, BookingPlan};
+use sinbrook_store::database::Reader;
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, watch};
 use utoipa::ToSchema;
@@ -25,12 +27,13 @@ use utoipa::ToSchema;
 use crate::{ErrorCode, Service, ServiceError, SourceRequest};
 
 const FILE_NAME: &str = "connector.json";
-const RUN_INTERVAL: Duration = Duration::from_mins(15);
 /// Lets the peers connect before the first run.
 const START_DELAY: Duration = Duration::from_mins(1);
 const DEFAULT_POSTING_DELAY_DAYS: u8 = 3;
 /// Nothing is clearable once the posted day is over 14 days old.
 const MAX_POSTING_DELAY_DAYS: u8 = 13;
+/// The age of a set-off at which a concern no longer delays its file.
+const CONFIRMATION_DAYS: i32 = 3;
 const MAX_WARNING_COUNT: usize = 20;
 
 /// Connects the firm to its accounting program.
@@ -46,6 +49,9 @@ pub struct ConnectorRequest {
     pub exports_are_booked: bool,
     /// As in an import. It is required unless an import has had it.
     pub collected_customers: Option<String>,
+    /// The day of the last set-up with `exports_are_booked`. The node sets it.
+    #[schema(ignore)]
+    manual_booking_day: Option<Date>,
 }
 
 /// The firm's connector, and its last run.
@@ -85,6 +91,17 @@ pub(crate) struct ConnectorState {
 
 fn copy_status(file: &Option<ConnectorFile>) -> ConnectorStatus {
     file.as_ref().map(|file| file.status.clone()).unwrap_or_default()
+}
+
+/// Returns the posted day of the last saved or queued statement of receivables on `account`. Another source's day says
+/// nothing about the books.
+fn find_stated_day(account: &AccountView) -> Option<Date> {
+    let queued_headers = account.queued_documents.iter().filter_map(|document| match &document.body {
+        DocumentBody::Statement(part) if part.header.list == ItemList::Receivables => Some(part.header),
+        _ => None,
+    });
+    let headers = queued_headers.chain(account.state.get_account(account.side).statements[account.side]);
+    headers.map(|header| to_civil_date(header.posted_through)).max()
 }
 
 /// Unlike [`Service::run_blocking`] it takes no permit, because a slow program must not delay queries.
@@ -134,7 +151,9 @@ impl Service {
             while status.wait_for(|status| status.program.is_some()).await.is_ok() {
                 tokio::time::sleep(START_DELAY).await;
                 service.run_connector(false).await.ok();
-                tokio::time::sleep(RUN_INTERVAL - START_DELAY).await;
+                let file = service.connector.file.lock().await.clone();
+                let interval = file.map_or(START_DELAY * 2, |file| file.request.program.get_run_interval());
+                tokio::time::sleep(interval - START_DELAY).await;
             }
         });
     }
@@ -172,11 +191,13 @@ impl Service {
                 export.number
             )));
         }
-        self.read_books(&mut self.open_session(&request).await?, &request).await?;
+        let old_day = stored.as_ref().and_then(|file| file.request.manual_booking_day);
+        request.manual_booking_day = request.exports_are_booked.then(|| self.get_firm_view().today).or(old_day);
+        let books = self.read_books(&mut self.open_session(&request).await?, &request).await?;
         self.set_source(SourceRequest { source: Source::Books, from: None }).await?;
         if request.exports_are_booked {
             let mut exports = self.read_set_off_exports().await?;
-            exports.stop_reading_back();
+            exports.stop_reading_back(&books.booked_lines);
             self.books.save_exports(exports).await?;
         }
         let status = ConnectorStatus { program, ..ConnectorStatus::default() };
@@ -260,18 +281,30 @@ impl Service {
         session: &mut Session,
         request: &ConnectorRequest,
     ) -> Result<Books, ServiceError> {
-        let source = self.get_source().await?;
         let read_request = ReadRequest {
             today: self.get_firm_view().today,
-            posting_delay_days: request.posting_delay_days.unwrap_or(DEFAULT_POSTING_DELAY_DAYS),
-            posted_through: source.posted_through.filter(|_| source.source == Source::Books),
+            posting_delay_days: request.posting_delay_days.unwrap_or(DEFAULT_POSTING_DELAY_DAYS).into(),
+            manual_booking_day: request.manual_booking_day,
+            posted_through: self.read_accounts().await.iter().filter_map(find_stated_day).max(),
             first_booking_date: self.plan_bookings(&request.program, None).await?.0.first_date,
             format: self.complete_format(FormatOptions::default()),
+            matcher: self.build_matcher().await?,
         };
         session.call(move |connector| connector.read_books(&read_request)).await
     }
 
-    /// Imports the books, books what they lack, and imports the result.
+    async fn build_matcher(self: &Arc<Self>) -> Result<Matcher, ServiceError> {
+        let (context, directory) =
+            (self.read_import_context(&mut ImportOptions::default()).await?, self.data_directory.clone());
+        self.engine.flush().await;
+        Ok(Arc::new(move |files| {
+            let ledger = Reader::open(&directory).map_err(|error| ImportError::Ledger(error.to_string()))?;
+            match_export_rows(&context, &ledger, files)
+        }))
+    }
+
+    /// Imports the books, books what they lack, and imports the result. A final set-off is booked even if the import fails,
+    /// because its bill would otherwise stay payable.
     async fn synchronize_books(self: &Arc<Self>, file: &mut ConnectorFile, confirm: bool) -> Result<(), ServiceError> {
         if self.engine.read_uncommitted(Node::is_restored).await {
             let message = "this node was restored, and may lack exports of set-offs until that is confirmed";
@@ -280,44 +313,57 @@ impl Service {
         if self.get_source().await?.source != Source::Books {
             return Err(ServiceError::invalid("the source is not books; choose it again, or remove the connector"));
         }
-        let (mut session, mut is_current) = (self.open_session(&file.request).await?, false);
+        let (mut session, mut import_result) = (self.open_session(&file.request).await?, Ok(false));
         for is_first_pass in [true, false] {
             let Books { open_items, booked_lines } = self.read_books(&mut session, &file.request).await?;
             let (plan, export_text) = self.plan_bookings(&file.request.program, Some(booked_lines)).await?;
-            let (files, posted_through) = match open_items {
-                OpenItems::Complete { files, posted_through } => (files, posted_through),
+            let BookingPlan { bookings, has_gap, sequences, .. } = plan;
+            import_result = match open_items {
                 OpenItems::Waiting(cause) => {
                     file.status.waiting_for = Some(cause);
                     break;
                 }
+                OpenItems::Unreadable(error) => Err(ServiceError::invalid(error)),
+                OpenItems::Complete { .. } if has_gap => Ok(false),
+                OpenItems::Complete { files, posted_through, warning } => {
+                    let options = ImportOptions {
+                        complete: true,
+                        posted_through: Some(posted_through),
+                        collected_customers: file.request.collected_customers.clone(),
+                        confirm,
+                        booked_sequences: Some(sequences),
+                        ..ImportOptions::default()
+                    };
+                    self.import_statement(files, options).await.map(|warnings| {
+                        file.status.warnings = warning.into_iter().chain(warnings).collect();
+                        (file.status.posted_through, file.request.collected_customers) = (Some(posted_through), None);
+                        true
+                    })
+                }
             };
-            if !plan.has_gap {
-                let options = ImportOptions {
-                    complete: true,
-                    posted_through: Some(posted_through),
-                    collected_customers: file.request.collected_customers.clone(),
-                    confirm,
-                    booked_sequences: Some(plan.sequences.clone()),
-                    ..ImportOptions::default()
-                };
-                file.status.warnings = self.import_statement(files, options).await?;
-                (file.status.posted_through, file.request.collected_customers) = (Some(posted_through), None);
-            }
-            let BookingPlan { bookings, has_gap, .. } = plan;
             if !is_first_pass && let Some(booking) = bookings.first() {
                 let reference = &booking.lines[0].reference;
                 return Err(ServiceError::invalid(format!(
                     "the set-off {reference} is not booked; the next run tries again, but delete any draft of it"
                 )));
             }
-            is_current = !has_gap;
-            if !(is_first_pass
-                && session.call(move |connector| connector.book_set_offs(&bookings, &export_text)).await?)
+            // A file of set-offs stops all imports until the next export, so the owner first gets time to confirm this one.
+            let is_recent =
+                |booking: &Booking| (self.get_firm_view().today - booking.date).get_days() < CONFIRMATION_DAYS;
+            if import_result.as_ref().is_err_and(|error| error.code == ErrorCode::NeedsConfirmation)
+                && file.request.program.get_export_options().is_some()
+                && bookings.iter().all(is_recent)
             {
                 break;
             }
+            let matcher = self.build_matcher().await?;
+            let book_set_offs =
+                move |connector: &mut dyn Connector| connector.book_set_offs(&bookings, &export_text, &matcher);
+            if !(is_first_pass && session.call(book_set_offs).await?) {
+                break;
+            }
         }
-        if is_current {
+        if import_result? {
             file.status.last_success_at = Some(to_timestamp(read_wall_clock()));
         }
         Ok(())
@@ -333,6 +379,9 @@ impl Service {
         for report in self.import_files(files, options, false).await? {
             let errors = report.items.iter().filter_map(|row| Some((&row.item.number, row.outcome.error.as_ref()?)));
             warnings.extend(errors.map(|(number, error)| format!("{number:?} is refused: {}", error.message)));
+            let excluded_rows = report.items.iter().filter(|row| row.item.exclusion.is_some());
+            let messages = excluded_rows.filter_map(|row| Some((&row.item.number, row.outcome.message.as_ref()?)));
+            warnings.extend(messages.map(|(number, message)| format!("{number:?}: {message}")));
             warnings.extend(report.warnings);
             let mut accounts = report.summary.into_iter().flat_map(|summary| summary.accounts);
             if let Some((name, error)) = accounts.find_map(|account| Some((account.peer_name, account.error?))) {

@@ -146,7 +146,10 @@ impl Service {
         Ok(results)
     }
 
-    async fn read_import_context(self: &Arc<Self>, options: &mut ImportOptions) -> Result<ImportContext, ServiceError> {
+    pub(crate) async fn read_import_context(
+        self: &Arc<Self>,
+        options: &mut ImportOptions,
+    ) -> Result<ImportContext, ServiceError> {
         let has_chosen_source = self.get_source().await?.is_chosen;
         let accounts = self.read_accounts().await;
         let (mut booked_export, mut booked_sequences) = Default::default();

@@ -3,6 +3,7 @@
 //! A notice becomes one move between the firm's accounts and a clearing account. Each step is one transaction, and follows
 //! from the books: create a draft, post it, add its lines to their invoices, and reconcile the invoices that are settled.
 
+mod bank;
 mod ledger;
 mod session;
 
@@ -11,17 +12,17 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use sinbrook_formats::numbers::get_number_key;
 use sinbrook_protocol::Amount;
 use sinbrook_reports::Direction;
 use sinbrook_reports::exports::{Booking, BookingLine, sum_lines};
 use utoipa::ToSchema;
 
-use self::ledger::{Currency, Invoice, Ledger, Line, Party, sum_balances};
+use self::ledger::{Currency, Invoice, Ledger, Line, Party, list_payment_fields, sum_balances};
 use self::session::{Session, encode_date};
+use crate::matches::Matches;
 use crate::{
-    Books, CLOSED_INVOICE_DAYS, Connector, ConnectorError, OpenItems, OutboundPolicy, ReadRequest, Result,
-    describe_party_count, find_parties, read_until_stable, subtract_days,
+    Books, CLOSED_INVOICE_DAYS, Connector, ConnectorError, Matcher, OpenItems, OutboundPolicy, ReadRequest, Result,
+    read_until_stable, subtract_days,
 };
 
 /// How to reach a Tryton server. It has no `Debug`, so that no log can have the password.
@@ -52,6 +53,8 @@ pub(crate) struct Tryton {
     currency: String,
     clearing_account: u64,
     journal: u64,
+    /// The result of [`list_payment_fields`].
+    payment_fields: String,
     /// The arguments of [`Ledger::read`], which [`Connector::read_books`] sets.
     first_dates: (Option<Date>, Date),
     /// What that call has read.
@@ -85,6 +88,7 @@ impl Tryton {
             )?,
             journal: find_id("account.journal", &settings.journal, json!(["type", "=", "general"]), "general journal")?,
             currency: currency.code.clone(),
+            payment_fields: list_payment_fields(&session)?,
             first_dates: (None, Date::MAX),
             ledger: None,
             company,
@@ -93,63 +97,40 @@ impl Tryton {
     }
 
     fn read_ledger(&self) -> Result<Ledger> {
-        Ledger::read(&self.session, self.first_dates.0, self.first_dates.1)
+        Ledger::read(&self.session, &self.payment_fields, self.first_dates.0, self.first_dates.1)
     }
 
-    /// Returns the last day whose bank statements the books show as booked: the end of a closed period, or the day before
-    /// the last receipt. Only a statement tells of a receipt, whereas a firm may book its own transfers at once.
-    fn find_proven_day(&self, today: Date) -> Result<Option<Date>> {
-        let receipts = json!([["account.type.receivable", "=", true], ["credit", ">", 0]]);
-        let domain = json!([
-            self.company,
-            ["state", "=", "posted"],
-            ["journal.type", "in", ["cash", "statement"]],
-            ["lines", "where", receipts],
-            ["date", "<=", encode_date(today)]
-        ]);
-        let receipt_day = self.session.find_value("account.move", domain, ["date", "DESC"])?;
-        let domain = json!([self.company, ["state", "!=", "open"], ["end_date", "<=", encode_date(today)]]);
-        let closed_day = self.session.find_value("account.period", domain, ["end_date", "DESC"])?;
-        Ok(receipt_day.map(|day| subtract_days(day, 1)).max(closed_day))
-    }
-
-    /// Returns the account and the party of `line`: those of its invoice, or else the default of the peer's only party.
+    /// Returns the account and the party for what no open invoice takes of `line`: those of its invoice, or else the
+    /// default account of the peer's party.
     fn find_target(
         &self,
         ledger: &Ledger,
-        parties: &[Party],
+        parties: &Matches<u64>,
         booking: &Booking,
         line: &BookingLine,
     ) -> Result<[u64; 2]> {
-        let parties = find_parties(parties, booking, |party| [party.name.as_ref(), Some(&party.code)]);
-        let ids = Vec::from_iter(parties.iter().map(|party| party.id));
-        let key = Some(get_number_key(&line.document_number));
-        let invoice = ledger.invoices.iter().filter(|invoice| ids.contains(&invoice.party.id)).rfind(|invoice| {
-            invoice.get_direction() == line.direction && invoice.get_number().map(get_number_key) == key
-        });
-        match (invoice, &ids[..]) {
-            (Some(invoice), _) => Ok([invoice.account, invoice.party.id]),
-            (None, &[id]) => {
-                let field =
-                    if line.direction == Direction::Receivable { "account_receivable" } else { "account_payable" };
-                let read_account = |model, id: u64, field: &str| -> Result<Option<u64>> {
-                    Ok(self.session.call_model::<Value>(model, "read", &[json!([id]), json!([field])])?[0][field]
-                        .as_u64())
-                };
-                let default_account = read_account("account.configuration", 1, &format!("default_{field}"))?;
-                let account = read_account("party.party", id, field)?.or(default_account);
-                Ok([
-                    account
-                        .ok_or_else(|| ConnectorError(format!("{:?} has no {field} in Tryton", booking.peer_name)))?,
-                    id,
-                ])
-            }
-            _ => Err(ConnectorError(describe_party_count(ids.len(), booking))),
+        if let Some(invoice) = ledger.find_invoices(line).next().map(|index| &ledger.invoices[index]) {
+            return Ok([invoice.account, invoice.party.id]);
         }
+        let party = ledger.matches.find_parties(parties, booking, line.direction)?[0];
+        let field = if line.direction == Direction::Receivable { "account_receivable" } else { "account_payable" };
+        let read_account = |model, id: u64, field: &str| -> Result<Option<u64>> {
+            Ok(self.session.call_model::<Value>(model, "read", &[json!([id]), json!([field])])?[0][field].as_u64())
+        };
+        let default_account = read_account("account.configuration", 1, &format!("default_{field}"))?;
+        let account = read_account("party.party", party, field)?.or(default_account);
+        Ok([account.ok_or_else(|| ConnectorError(format!("{:?} has no {field} in Tryton", booking.peer_name)))?, party])
     }
 
-    /// Creates the draft of `booking`, on its day or else on the first later day whose period is open.
-    fn create_draft(&self, ledger: &Ledger, parties: &[Party], booking: &Booking) -> Result<Value> {
+    /// Creates the draft of `booking`, on its day or else on the first later day whose period is open. It lowers
+    /// `open_items`, the party and the open balance of each invoice, because Tryton links no line that overpays one.
+    fn create_draft(
+        &self,
+        ledger: &Ledger,
+        parties: &Matches<u64>,
+        open_items: &mut [(u64, Amount)],
+        booking: &Booking,
+    ) -> Result<Value> {
         let build_line = |account: u64, party: Option<u64>, balance: Amount, description: &str| {
             let [debit, credit] =
                 [balance, -balance].map(|amount| json!({"__class__": "Decimal", "decimal": amount.max(Amount::ZERO)}));
@@ -157,9 +138,20 @@ impl Tryton {
         };
         let (mut lines, reference) = (Vec::new(), &booking.lines[0].reference);
         for line in &booking.lines {
-            let [account, party] = self.find_target(ledger, parties, booking, line)?;
-            let description = format!("{reference} {}", line.document_number);
-            lines.push(build_line(account, Some(party), -line.amount, description.trim_end()));
+            let (description, mut rest) = (format!("{reference} {}", line.document_number), line.amount);
+            for index in ledger.find_invoices(line) {
+                let (party, balance) = &mut open_items[index];
+                let part = rest.clamp(Amount::ZERO.min(*balance), Amount::ZERO.max(*balance));
+                (*balance, rest) = (*balance - part, rest - part);
+                let account = ledger.invoices[index].account;
+                lines.extend(
+                    (part != Amount::ZERO).then(|| build_line(account, Some(*party), -part, description.trim_end())),
+                );
+            }
+            if rest != Amount::ZERO {
+                let [account, party] = self.find_target(ledger, parties, booking, line)?;
+                lines.push(build_line(account, Some(party), -rest, description.trim_end()));
+            }
         }
         let total = booking.lines.iter().map(|line| line.amount).sum();
         lines.extend((total != Amount::ZERO).then(|| build_line(self.clearing_account, None, total, reference)));
@@ -220,7 +212,8 @@ impl Tryton {
                 [json!([invoice.id]), json!({"payment_lines": [["remove", reversed_ids], ["add", new_ids]]})];
             self.session.call_model::<Value>("account.invoice", "write", &parameters)?;
         }
-        if !set_off_ids.is_empty() && sum_balances(lines) == Amount::ZERO && lines.iter().all(|line| line.is_posted()) {
+        let is_reconcilable = |line: &&Line| line.is_posted() && line.party.id == lines[0].party.id;
+        if !set_off_ids.is_empty() && sum_balances(lines) == Amount::ZERO && lines.iter().all(is_reconcilable) {
             let mut context = self.session.context.clone();
             (context["active_model"], context["active_id"]) = ("account.move.line".into(), lines[0].id.into());
             context["active_ids"] = lines.iter().map(|line| line.id).collect();
@@ -247,27 +240,34 @@ impl Connector for Tryton {
     fn read_books(&mut self, request: &ReadRequest) -> Result<Books> {
         request.check_currency(&self.currency)?;
         // The evidence precedes the ledger, which therefore has all that it proves.
-        let posted_through = request.select_posted_day(self.find_proven_day(request.today)?);
+        let (posted_through, warning) = self.read_bank_evidence(request.today)?.select_posted_day(request);
         self.first_dates = (request.first_booking_date, subtract_days(posted_through, CLOSED_INVOICE_DAYS));
         let ledger = read_until_stable(|| self.read_ledger().map(Some))?;
-        let ledger = self.ledger.insert(ledger);
+        let ledger = self.ledger.insert(ledger.match_documents(&request.matcher)?);
         let booked_lines =
             ledger.lines.values().filter(|line| line.is_posted()).filter_map(|line| ledger.convert_line(line));
-        let open_items = OpenItems::Complete { files: ledger.build_statement(), posted_through };
+        let open_items = OpenItems::Complete { files: ledger.build_statement(), posted_through, warning };
         Ok(Books { open_items, booked_lines: booked_lines.collect() })
     }
 
-    fn book_set_offs(&mut self, bookings: &[Booking], _: &str) -> Result<bool> {
-        let (mut ledger, mut first_error) = (self.ledger.take().map_or_else(|| self.read_ledger(), Ok)?, None);
+    fn book_set_offs(&mut self, bookings: &[Booking], _: &str, matcher: &Matcher) -> Result<bool> {
+        let (mut ledger, mut first_error) = (self.ledger.take().expect("read_books precedes each booking"), None);
         // An earlier call's draft may have been edited.
         self.post_drafts(&ledger, &[])?;
         if !bookings.is_empty() {
             let parties: Vec<Party> = self.session.list_records("party.party", json!([]), "name code")?;
+            let parties =
+                Vec::from_iter(parties.iter().map(|party| (party.id, party.name.as_ref(), Some(&party.code))));
+            let parties = Matches::from_parties(matcher, &parties)?;
+            let groups = ledger.invoices.iter().zip(ledger.group_open_lines().0);
+            let mut open_items = Vec::from_iter(
+                groups.map(|(invoice, lines)| (invoice.get_open_party(&lines).id, sum_balances(&lines))),
+            );
             let (mut drafted, mut failed_trustlines) = (Vec::new(), HashSet::new());
             for booking in bookings {
                 // Each log's notices are booked in order, so that a statement can name the last one.
                 if !failed_trustlines.contains(&booking.trustline_id) {
-                    match self.create_draft(&ledger, &parties, booking) {
+                    match self.create_draft(&ledger, &parties, &mut open_items, booking) {
                         Ok(_) => drafted.push(booking),
                         Err(error) => {
                             failed_trustlines.insert(booking.trustline_id);
@@ -277,7 +277,7 @@ impl Connector for Tryton {
                 }
             }
             self.post_drafts(&self.read_ledger()?, &drafted)?;
-            ledger = self.read_ledger()?;
+            ledger = self.read_ledger()?.match_documents(matcher)?;
         }
         for (invoice, lines) in ledger.invoices.iter().zip(ledger.group_open_lines().0) {
             first_error = first_error.or(self.apply_lines(&ledger, invoice, &lines).err());

@@ -7,11 +7,13 @@ use sinbrook_formats::import::item::{Closure, ItemStatus};
 use sinbrook_formats::import::{ImportItem, ParsedFile};
 use sinbrook_formats::numbers::get_number_key;
 use sinbrook_protocol::Amount;
+use sinbrook_reports::Direction;
 use sinbrook_reports::exports::BookingLine;
 
 use super::records::{Document, Payment};
 use super::session::Session;
-use crate::{Result, create_statement_files};
+use crate::matches::{Matches, build_party_item};
+use crate::{Matcher, Result, create_statement_files};
 
 pub(super) const AUTHORISED_FILTER: &str = r#"Status=="AUTHORISED""#;
 
@@ -25,6 +27,8 @@ pub(super) struct Ledger {
     pub overpayments: Vec<Document>,
     /// Those whose reference starts like that of a set-off.
     pub payments: Vec<Payment>,
+    /// Its rows are the indexes of [`Self::list_documents`].
+    pub matches: Matches<String>,
 }
 
 /// An amount of a set-off's overpayment that belongs to an invoice. The indexes are those of a [`Ledger`].
@@ -47,8 +51,8 @@ impl Ledger {
         set_offs.extend(first_booking_date.map(format_date_filter));
         let closed = [("Statuses", "PAID,VOIDED"), ("where", &format_date_filter(first_invoice_date))];
         let lists = (
-            session.list_records("Invoices", &[("Statuses", "AUTHORISED"), ("summaryOnly", "true")])?,
-            session.list_records::<Document>("Invoices", &[closed[0], closed[1], ("summaryOnly", "true")])?,
+            session.list_records("Invoices", &[("Statuses", "AUTHORISED")])?,
+            session.list_records::<Document>("Invoices", &closed)?,
             session.list_records("CreditNotes", &[("where", AUTHORISED_FILTER)])?,
             session.list_records("Prepayments", &[("where", AUTHORISED_FILTER)])?,
             session.list_records("Overpayments", &[])?,
@@ -66,7 +70,18 @@ impl Ledger {
             return Ok(None);
         };
         invoices.extend(closed);
-        Ok(Some(Self { invoices, credit_notes, prepayments, overpayments, payments }))
+        Ok(Some(Self { invoices, credit_notes, prepayments, overpayments, payments, matches: Matches::default() }))
+    }
+
+    fn list_documents(&self) -> impl Iterator<Item = &Document> {
+        [&self.invoices, &self.credit_notes, &self.prepayments, &self.overpayments].into_iter().flatten()
+    }
+
+    /// Matches its contacts and documents with those of the trustlines.
+    pub fn match_documents(&mut self, matcher: &Matcher) -> Result<()> {
+        let contact_ids = Vec::from_iter(self.list_documents().map(|document| &document.contact.id));
+        self.matches = Matches::from_statement(matcher, self.build_statement(), |row| contact_ids[row].clone())?;
+        Ok(())
     }
 
     /// Returns the lines of set-offs, each with the id of its record.
@@ -83,31 +98,33 @@ impl Ledger {
         payments.chain(overpayments.map(|line| (line.reference, "BankTransactions")))
     }
 
-    /// Returns the indexes of the open invoices by contact, account and number.
-    pub fn index_open_invoices(&self) -> HashMap<(String, u8, String), Vec<usize>> {
-        let mut indexes = HashMap::<_, Vec<_>>::new();
-        for (index, invoice) in self.invoices.iter().enumerate().filter(|(_, invoice)| invoice.is_open()) {
-            let key = (invoice.contact.id.clone(), invoice.get_direction() as u8, get_number_key(&invoice.number));
-            indexes.entry(key).or_default().extend((!invoice.number.is_empty()).then_some(index));
-        }
+    /// Returns the indexes of the invoices that a line of the set-off `reference` names as `number`, the open ones first.
+    pub fn find_invoices(&self, reference: &str, direction: Direction, number: &str) -> Vec<usize> {
+        let mut indexes = self.matches.find_rows(reference, direction, number).to_vec();
+        indexes.retain(|index| *index < self.invoices.len());
+        indexes.sort_by_key(|index| !self.invoices[*index].is_open());
         indexes
     }
 
-    /// Returns the allocations that Xero lacks: a set-off's overpayment belongs to the only open invoice that it names.
+    /// Returns the allocations that Xero lacks: a set-off's overpayment belongs to the open invoices that it names.
     pub fn list_allocations(&self) -> Vec<Allocation> {
-        let (indexes, mut open_amounts) = (self.index_open_invoices(), HashMap::new());
-        let find_allocation = |(overpayment_index, overpayment): (usize, &Document)| {
-            let line = overpayment.convert_to_line().filter(|_| overpayment.is_open())?;
-            let key = (overpayment.contact.id.clone(), line.direction as u8, get_number_key(&line.document_number));
-            let [invoice_index] = indexes.get(&key)?[..] else { return None };
-            let invoice = &self.invoices[invoice_index];
-            let open_amount = open_amounts.entry(invoice_index).or_insert(invoice.open_amount);
-            let amount = overpayment.open_amount.min(*open_amount);
-            *open_amount -= amount;
-            let is_valid = amount > Amount::ZERO && invoice.currency_code == overpayment.currency_code;
-            is_valid.then_some(Allocation { overpayment_index, invoice_index, amount })
-        };
-        self.overpayments.iter().enumerate().filter_map(find_allocation).collect()
+        let (mut allocations, mut open_amounts) = (Vec::new(), HashMap::new());
+        for (overpayment_index, overpayment) in self.overpayments.iter().enumerate() {
+            let Some(line) = overpayment.convert_to_line().filter(|_| overpayment.is_open()) else { continue };
+            let mut rest = overpayment.open_amount;
+            for invoice_index in self.find_invoices(&line.reference, line.direction, &line.document_number) {
+                let invoice = &self.invoices[invoice_index];
+                let open_amount = open_amounts.entry(invoice_index).or_insert(invoice.open_amount);
+                let amount = rest.min(*open_amount);
+                let is_same_account =
+                    invoice.contact.id == overpayment.contact.id && invoice.currency_code == overpayment.currency_code;
+                if amount > Amount::ZERO && invoice.is_open() && is_same_account {
+                    (*open_amount, rest) = (*open_amount - amount, rest - amount);
+                    allocations.push(Allocation { overpayment_index, invoice_index, amount });
+                }
+            }
+        }
+        allocations
     }
 
     /// Returns the receivables and the payables, as they are after [`Self::list_allocations`].
@@ -118,28 +135,17 @@ impl Ledger {
                 *allocated.entry(&document.id).or_default() += amount;
             }
         }
-        let build_item = |document: &Document| ImportItem {
-            // It makes the alias count as an account code.
-            row: Some(0),
+        let build_item = |row: usize, document: &Document| ImportItem {
             number: document.number.clone(),
             amount: document.open_amount - allocated.get(&*document.id).copied().unwrap_or_default(),
             currency: Some(document.currency_code.clone()),
-            counterparty: document.contact.name.clone().unwrap_or_default(),
-            counterparty_aliases: document
-                .contact
-                .contact_number
-                .iter()
-                .filter(|code| !code.is_empty())
-                .cloned()
-                .collect(),
             issue_date: document.date,
             due_date: document.due_date,
-            has_open_amount: true,
-            ..ImportItem::default()
+            ..build_party_item(row, document.contact.name.as_ref(), document.contact.contact_number.as_ref())
         };
         let (mut files, mut listed_numbers) = (create_statement_files(), HashSet::new());
-        for invoice in self.invoices.iter().filter(|invoice| !invoice.number.is_empty()) {
-            let (direction, item) = (invoice.get_direction() as usize, build_item(invoice));
+        for (row, invoice) in self.invoices.iter().enumerate().filter(|(_, invoice)| !invoice.number.is_empty()) {
+            let (direction, item) = (invoice.get_direction() as usize, build_item(row, invoice));
             // A voided bill may be entered again under its number.
             let is_first = listed_numbers.insert((direction, &invoice.contact.id, get_number_key(&invoice.number)));
             if invoice.is_open() && item.amount > Amount::ZERO {
@@ -150,8 +156,8 @@ impl Ledger {
                 files[direction].items.push(ImportItem { status, amount: Amount::ZERO, ..item });
             }
         }
-        for credit in self.credit_notes.iter().chain(&self.prepayments).chain(&self.overpayments) {
-            let item = ImportItem { number: credit.id.clone(), ..build_item(credit) };
+        for (row, credit) in self.list_documents().enumerate().skip(self.invoices.len()) {
+            let item = ImportItem { number: credit.id.clone(), ..build_item(row, credit) };
             if credit.is_open() && item.amount > Amount::ZERO {
                 files[credit.get_direction() as usize].payments.push(item);
             }

@@ -7,11 +7,12 @@
 //! have missed, so an expired key does no harm.
 
 mod authorization;
+mod bank;
 mod ledger;
 mod records;
 mod session;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use jiff::civil::Date;
@@ -27,12 +28,15 @@ use utoipa::ToSchema;
 
 use self::authorization::Grant;
 pub use self::authorization::XeroAuthorization;
+use self::bank::{BankAccount, BankEntries};
 use self::ledger::{AUTHORISED_FILTER, Allocation, Ledger, format_date_filter};
-use self::records::{AccountLink, BankTransaction, Contact, Document, Organisation, Payment, encode_amount};
+use self::records::{AccountLink, Contact, Document, Organisation, encode_amount};
 use self::session::Session;
+use crate::matches::Matches;
+use crate::posted_day::{BankEvidence, EVIDENCE_DAYS};
 use crate::{
-    Books, CLOSED_INVOICE_DAYS, Connector, ConnectorError, OpenItems, OutboundPolicy, ReadRequest, Result,
-    UNPROVEN_AGE_DAYS, describe_party_count, find_parties, read_until_stable, subtract_days,
+    Books, CLOSED_INVOICE_DAYS, Connector, ConnectorError, Matcher, OpenItems, OutboundPolicy, ReadRequest, Result,
+    read_until_stable, subtract_days,
 };
 
 /// A write starts at most this long after its reading has started. Xero keeps a key for 6 minutes, so an earlier request
@@ -71,6 +75,9 @@ pub(crate) struct Xero {
     /// The last day on which nothing may be booked.
     lock_date: Option<Date>,
     clearing_account_id: String,
+    bank_accounts: Vec<BankAccount>,
+    /// The entries of the last [`EVIDENCE_DAYS`], which [`Connector::read_books`] has read.
+    bank_entries: BankEntries,
     /// The arguments of [`Ledger::read`], which [`Connector::read_books`] sets.
     first_dates: (Option<Date>, Date),
     /// What that call has read.
@@ -84,7 +91,6 @@ struct Reading {
     ledger: Ledger,
     /// The uptime at which it has started.
     started_at: Duration,
-    invoice_indexes: HashMap<(String, u8, String), Vec<usize>>,
     /// The numbers of the notices that have gained a record since the bookings were planned.
     changed_notices: HashSet<String>,
     /// Each reference with the resources that have its records.
@@ -104,10 +110,12 @@ impl Xero {
         let session = Session::new(policy, Some(tokens), Some(tenant));
         let organisation = Organisation::deserialize(&session.get_resource("Organisation", &[])?["Organisations"][0])?;
         let (code, currency) = (&settings.clearing_account, organisation.base_currency);
-        let accounts = session.get_resource("Accounts", &[("where", r#"Status=="ACTIVE" AND Type=="BANK""#)])?;
-        let mut accounts = accounts["Accounts"].as_array().into_iter().flatten();
-        let account = accounts.find(|account| account["Code"] == *code && account["CurrencyCode"] == currency);
-        let Some(id) = account.and_then(|account| account["AccountID"].as_str()) else {
+        let accounts = session.get_resource("Accounts", &[("where", r#"Type=="BANK""#)])?;
+        let bank_accounts = Vec::<BankAccount>::deserialize(&accounts["Accounts"])?;
+        let mut accounts = bank_accounts.iter().filter(|account| account.status == "ACTIVE");
+        let account =
+            accounts.find(|item| item.code.as_ref() == Some(code) && item.currency_code.as_ref() == Some(&currency));
+        let Some(clearing_account_id) = account.map(|account| account.id.clone()) else {
             return Err(ConnectorError(format!(
                 "Xero has no active bank account in {currency} with the code {code:?}"
             )));
@@ -117,7 +125,9 @@ impl Xero {
             session,
             currency,
             lock_date,
-            clearing_account_id: id.into(),
+            clearing_account_id,
+            bank_accounts,
+            bank_entries: BankEntries::default(),
             first_dates: (None, Date::MAX),
             ledger: None,
             known_ids: HashSet::new(),
@@ -130,15 +140,12 @@ impl Xero {
         records.ok_or_else(|| ConnectorError(format!("Xero's {resource} have changed during the reading")))
     }
 
-    /// Returns the last day whose bank statements the books show as booked: the lock date, or the day before the last
-    /// receipt that is reconciled with a statement.
-    fn find_proven_day(&self, today: Date) -> Result<Option<Date>> {
-        let date_filter = format_date_filter(subtract_days(today, UNPROVEN_AGE_DAYS));
-        let filter = format!(r#"PaymentType=="ACCRECPAYMENT" AND {AUTHORISED_FILTER} AND {date_filter}"#);
-        let mut receipts: Vec<Payment> = self.list_records("Payments", &[("where", &filter)])?;
-        receipts.retain(|receipt| receipt.is_reconciled && !self.is_clearing_account(&receipt.account));
-        let receipt_day = receipts.iter().filter_map(|receipt| receipt.date).filter(|day| *day <= today).max();
-        Ok(receipt_day.map(|day| subtract_days(day, 1)).max(self.lock_date.filter(|day| *day <= today)))
+    fn read_bank_entries(&self, first_date: Date) -> Result<BankEntries> {
+        let filter = format!("{AUTHORISED_FILTER} AND {}", format_date_filter(first_date));
+        Ok(BankEntries {
+            payments: self.list_records("Payments", &[("where", &filter)])?,
+            transactions: self.list_records("BankTransactions", &[("where", &filter)])?,
+        })
     }
 
     fn is_clearing_account(&self, account: &AccountLink) -> bool {
@@ -146,21 +153,22 @@ impl Xero {
     }
 
     /// Reads the ledger until two readings are equal. Returns it with the uptime at which the second has started.
-    fn read_stable_ledger(&self) -> Result<(Ledger, Duration)> {
+    fn read_stable_ledger(&self, matcher: &Matcher) -> Result<(Ledger, Duration)> {
         let mut started_at = Duration::ZERO;
-        let ledger = read_until_stable(|| {
+        let mut ledger = read_until_stable(|| {
             started_at = read_uptime();
             Ledger::read(&self.session, self.first_dates.0, self.first_dates.1)
         })?;
+        self.bank_entries.remove_quoted_references(&mut ledger, &self.clearing_account_id);
+        ledger.match_documents(matcher)?;
         Ok((ledger, started_at))
     }
 
     /// Reads what the bookings from `first_date` on depend on.
-    fn start_reading(&self, first_date: Date) -> Result<Reading> {
-        let filter = format!("{AUTHORISED_FILTER} AND {}", format_date_filter(first_date));
-        let payments = self.list_records::<Payment>("Payments", &[("where", &filter)])?.into_iter();
-        let transactions = self.list_records::<BankTransaction>("BankTransactions", &[("where", &filter)])?.into_iter();
-        let (ledger, started_at) = self.read_stable_ledger()?;
+    fn start_reading(&self, first_date: Date, matcher: &Matcher) -> Result<Reading> {
+        let BankEntries { payments, transactions } = self.read_bank_entries(first_date)?;
+        let (payments, transactions) = (payments.into_iter(), transactions.into_iter());
+        let (ledger, started_at) = self.read_stable_ledger(matcher)?;
         let marked_ids = HashSet::<&String>::from_iter(ledger.list_booked_lines().map(|(id, _)| id));
         let is_unmarked = |id: &String, link: &AccountLink| self.is_clearing_account(link) && !marked_ids.contains(id);
         let payments = payments.filter(|item| is_unmarked(&item.id, &item.account));
@@ -173,7 +181,6 @@ impl Xero {
             unmarked_records: payments.chain(overpayments).collect(),
             changed_notices: new_lines.map(|(_, line)| get_notice_number(&line).into()).collect(),
             booked_resources: ledger.list_booked_resources().collect(),
-            invoice_indexes: ledger.index_open_invoices(),
             started_at,
             ledger,
         })
@@ -188,15 +195,18 @@ impl Xero {
     fn build_record(
         &self,
         reading: &mut Reading,
-        (booking, contact_ids): (&Booking, &[&String]),
+        (booking, contacts): (&Booking, &Matches<String>),
         (direction, number): (Direction, &str),
         payment: Amount,
     ) -> Result<(&'static str, Value)> {
         let (description, amount) = (format!("{} {number}", booking.lines[0].reference), payment.abs());
         let description = description.trim_end();
         let fail = |cause: String| Err(ConnectorError(format!("the set-off {description:?} is not booked: {cause}")));
+        let contact_ids = reading.ledger.matches.find_parties(contacts, booking, direction)?.to_vec();
+        let invoice_index =
+            reading.ledger.find_invoices(&booking.lines[0].reference, direction, number).first().copied();
         let is_similar = |record: &(String, Amount, Option<Date>)| {
-            contact_ids.contains(&&record.0) && record.1 == amount && record.2 >= Some(booking.date)
+            contact_ids.contains(&record.0) && record.1 == amount && record.2 >= Some(booking.date)
         };
         if reading.unmarked_records.iter().any(is_similar) {
             return fail(format!(
@@ -217,7 +227,7 @@ impl Xero {
             let lists = [("CreditNote", credit_notes), ("Overpayment", overpayments), ("Prepayment", prepayments)];
             let credits = lists.into_iter().flat_map(|(kind, list)| list.iter_mut().map(move |credit| (kind, credit)));
             let credits = credits.filter(|(_, credit)| {
-                let is_same_account = contact_ids.contains(&&credit.contact.id) && credit.get_direction() == direction;
+                let is_same_account = contact_ids.contains(&credit.contact.id) && credit.get_direction() == direction;
                 is_same_account
                     && credit.is_open()
                     && credit.currency_code == self.currency
@@ -236,14 +246,13 @@ impl Xero {
                 )),
             };
         }
-        let keys = contact_ids.iter().map(|&id| (id.clone(), direction as u8, get_number_key(number)));
-        let indexes = Vec::from_iter(keys.filter_map(|key| reading.invoice_indexes.get(&key)).flatten().copied());
-        match (&indexes[..], contact_ids) {
-            (&[index], _) if invoices[index].currency_code != self.currency => {
-                fail(format!("Xero has that invoice in {}", invoices[index].currency_code))
+        match invoice_index.map(|index| &mut invoices[index]) {
+            Some(invoice) if invoice.is_open() && invoice.currency_code != self.currency => {
+                fail(format!("Xero has that invoice in {}", invoice.currency_code))
             }
-            (&[index], _) if invoices[index].open_amount >= amount => pay_document("Invoice", &mut invoices[index]),
-            (_, [contact_id]) => {
+            Some(invoice) if invoice.is_open() && invoice.open_amount >= amount => pay_document("Invoice", invoice),
+            invoice => {
+                let contact_id = invoice.map_or(&contact_ids[0], |invoice| &invoice.contact.id);
                 let kind = if direction == Direction::Receivable { "RECEIVE-OVERPAYMENT" } else { "SPEND-OVERPAYMENT" };
                 let record = json!({
                     "Type": kind, "Contact": {"ContactID": contact_id}, "BankAccount": account, "LineAmountTypes": "NoTax",
@@ -252,15 +261,11 @@ impl Xero {
                 });
                 Ok(("BankTransactions", record))
             }
-            _ => fail(describe_party_count(contact_ids.len(), booking)),
         }
     }
 
     /// Creates the records of `booking`. It sends nothing unless it can build all of them.
-    fn create_records(&self, reading: &mut Reading, contacts: &[Contact], booking: &Booking) -> Result<()> {
-        let contacts =
-            find_parties(contacts, booking, |contact| [contact.name.as_ref(), contact.contact_number.as_ref()]);
-        let contact_ids = Vec::from_iter(contacts.iter().map(|contact| &contact.id));
+    fn create_records(&self, reading: &mut Reading, contacts: &Matches<String>, booking: &Booking) -> Result<()> {
         let (key, mut requests) = (get_notice_number(&booking.lines[0]), BTreeMap::<_, Vec<_>>::new());
         if reading.changed_notices.contains(key) {
             return Err(ConnectorError(format!(
@@ -271,8 +276,7 @@ impl Xero {
             let is_receivable = direction == Direction::Receivable as u8;
             let (direction, payment) =
                 if is_receivable { (Direction::Receivable, amount) } else { (Direction::Payable, -amount) };
-            let (resource, record) =
-                self.build_record(reading, (booking, &contact_ids), (direction, number), payment)?;
+            let (resource, record) = self.build_record(reading, (booking, contacts), (direction, number), payment)?;
             requests.entry(resource).or_default().push(record);
         }
         let deadline = reading.started_at + MAX_READING_AGE;
@@ -304,17 +308,22 @@ impl Connector for Xero {
     fn read_books(&mut self, request: &ReadRequest) -> Result<Books> {
         request.check_currency(&self.currency)?;
         // The evidence precedes the ledger, which therefore has all that it proves.
-        let posted_through = request.select_posted_day(self.find_proven_day(request.today)?);
+        self.bank_entries = self.read_bank_entries(subtract_days(request.today, EVIDENCE_DAYS))?;
+        let evidence = BankEvidence {
+            last_days: self.bank_entries.find_last_days(&self.bank_accounts, &self.clearing_account_id, request.today),
+            closed_day: self.lock_date.filter(|day| *day <= request.today),
+        };
+        let (posted_through, warning) = evidence.select_posted_day(request);
         self.first_dates = (request.first_booking_date, subtract_days(posted_through, CLOSED_INVOICE_DAYS));
-        let (ledger, _) = self.read_stable_ledger()?;
-        let open_items = OpenItems::Complete { files: ledger.build_statement(), posted_through };
+        let (ledger, _) = self.read_stable_ledger(&request.matcher)?;
+        let open_items = OpenItems::Complete { files: ledger.build_statement(), posted_through, warning };
         let books = Books { open_items, booked_lines: ledger.list_booked_lines().map(|(_, line)| line).collect() };
         self.known_ids = ledger.list_booked_lines().map(|(id, _)| id.clone()).collect();
         self.ledger = Some(ledger);
         Ok(books)
     }
 
-    fn book_set_offs(&mut self, bookings: &[Booking], _: &str) -> Result<bool> {
+    fn book_set_offs(&mut self, bookings: &[Booking], _: &str, matcher: &Matcher) -> Result<bool> {
         let mut first_error = None;
         if let Some(ledger) = self.ledger.take() {
             for allocation in ledger.list_allocations() {
@@ -322,15 +331,20 @@ impl Connector for Xero {
             }
         }
         if let Some(first_date) = bookings.iter().map(|booking| booking.date).min() {
-            let contacts: Vec<Contact> = self.list_records("Contacts", &[("summaryOnly", "true")])?;
-            let (mut reading, mut failed_trustlines) = (self.start_reading(first_date)?, HashSet::new());
+            let mut contacts: Vec<Contact> = self.list_records("Contacts", &[("includeArchived", "true")])?;
+            // A job, such as `Bakery:Shop`, follows its customer.
+            contacts.sort_by_key(|item| (item.contact_status.as_deref() == Some("ARCHIVED"), item.name.clone()));
+            let contacts =
+                contacts.iter().map(|item| (item.id.clone(), item.name.as_ref(), item.contact_number.as_ref()));
+            let contacts = Matches::from_parties(matcher, &Vec::from_iter(contacts))?;
+            let (mut reading, mut failed_trustlines) = (self.start_reading(first_date, matcher)?, HashSet::new());
             // Each log's notices are booked in order, so that a statement can name the last one.
             for booking in bookings {
                 if failed_trustlines.contains(&booking.trustline_id) {
                     continue;
                 }
                 if read_uptime() > reading.started_at + REREAD_AGE {
-                    reading = self.start_reading(first_date)?;
+                    reading = self.start_reading(first_date, matcher)?;
                 }
                 if let Err(error) = self.create_records(&mut reading, &contacts, booking) {
                     failed_trustlines.insert(booking.trustline_id);

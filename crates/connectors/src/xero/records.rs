@@ -18,6 +18,7 @@ pub(super) struct Contact {
     pub name: Option<String>,
     /// The contact code.
     pub contact_number: Option<String>,
+    pub contact_status: Option<String>,
 }
 
 #[derive(PartialEq, Deserialize)]
@@ -72,7 +73,7 @@ pub(super) struct AccountLink {
 pub(super) struct Payment {
     #[serde(rename = "PaymentID")]
     pub id: String,
-    payment_type: String,
+    pub payment_type: String,
     pub status: String,
     #[serde(deserialize_with = "deserialize_date")]
     pub date: Option<Date>,
@@ -98,6 +99,8 @@ pub(super) struct BankTransaction {
     #[serde(default)]
     pub contact: Contact,
     pub bank_account: AccountLink,
+    #[serde(default)]
+    pub is_reconciled: bool,
     #[serde(deserialize_with = "deserialize_date")]
     pub date: Option<Date>,
     #[serde(deserialize_with = "deserialize_amount")]
@@ -155,6 +158,10 @@ impl Document {
     /// Returns whether it is approved, and not settled.
     pub fn is_open(&self) -> bool {
         self.status == "AUTHORISED" && self.open_amount > Amount::ZERO
+    }
+
+    pub fn remove_texts(&mut self) {
+        (self.line_items, self.reference) = Default::default();
     }
 
     /// Returns this overpayment as the part of a set-off, if it is one. A voided one has the amount zero.

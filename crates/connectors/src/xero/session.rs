@@ -177,11 +177,11 @@ impl Session {
     }
 
     /// Creates `records` at `path`, unless the uptime is past `deadline`. For 6 minutes, Xero executes no other request
-    /// with the same `key`, at any path.
+    /// with the same `key`, at any path. Its keys belong to the app, which the peer's organisation may use too.
     pub fn create_records(&self, path: &str, records: &[Value], key: &str, deadline: Duration) -> Result<()> {
         let request =
             self.build_request(Method::PUT, &format!("api.xro/2.0/{path}"), &[("summarizeErrors", "true")])?;
-        let request = request.header("idempotency-key", hash_text(key));
+        let request = request.header("idempotency-key", hash_text(&format!("{:?} {key}", self.tenant_id)));
         let body = serde_json::to_string(&HashMap::from([(path.rsplit('/').next().unwrap_or(path), records)]))?;
         self.send_request::<Value>(&request.header("content-type", "application/json").body(body)?, deadline).map(drop)
     }

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use sinbrook_protocol::LinkId;
+use sinbrook_protocol::{LinkId, TrustlineId};
 
+use super::FileSide;
 use super::outcome::RowError;
 use super::vocabulary::VOCABULARY;
 use crate::table::{fold_case, normalize_keyword};
@@ -12,6 +13,22 @@ use crate::table::{fold_case, normalize_keyword};
 pub(super) const MAX_JOB_DEPTH: usize = 5;
 /// The most words of a peer's name that are looked for in a text.
 const MAX_NAME_WORD_COUNT: usize = 8;
+
+/// What an import takes a row for.
+pub struct RowMatch {
+    /// The `row` of its item.
+    pub row: u64,
+    /// The side of its file.
+    pub side: FileSide,
+    /// Its trustline.
+    pub trustline_id: TrustlineId,
+    /// The number under which the trustline has it, or else its own.
+    pub number: String,
+    /// A set-off has paid a part of that invoice.
+    pub has_set_off: bool,
+    /// Its counterparty matches by the account code.
+    pub has_code: bool,
+}
 
 /// Finds trustlines by account code, in any letter case, or else by the letters and digits of the peer's name.
 #[derive(Default)]

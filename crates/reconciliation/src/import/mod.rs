@@ -15,6 +15,7 @@ mod draft;
 mod exclusions;
 mod identity;
 mod lists;
+mod matches;
 mod moved;
 mod options;
 mod report;
@@ -39,6 +40,7 @@ use self::counterparties::LinkResult;
 pub use self::documents::PlannedDocuments;
 pub(crate) use self::draft::AccountDraft;
 use self::draft::DraftReader;
+pub use self::matches::match_export_rows;
 use self::moved::MovedInvoices;
 pub use self::options::{ImportContext, ImportOptions};
 pub use self::report::{

@@ -179,9 +179,20 @@ impl SetOffExports {
         )))
     }
 
-    /// Makes all exports count as booked, whatever the books show.
-    pub fn stop_reading_back(&mut self) {
-        self.0.iter_mut().for_each(|export| export.is_read_back = false);
+    /// Makes the exports count as booked whatever the books show, except those of which the books have `booked` lines.
+    pub fn stop_reading_back(&mut self, booked: &[BookingLine]) {
+        let parts = BTreeSet::from_iter(booked.iter().filter_map(|line| parse_reference(&line.reference)));
+        let mut last_sequences = BTreeMap::new();
+        for export in &mut self.0 {
+            let mut has_line = false;
+            for (id, sequence) in &export.sequences {
+                let (prefix, start) =
+                    (format_notice_number(*id, ""), last_sequences.insert(*id, *sequence).unwrap_or(0));
+                let first_part = parts.range((&*prefix, start + 1)..).next();
+                has_line |= first_part.is_some_and(|part| *part <= (&*prefix, *sequence));
+            }
+            export.is_read_back &= has_line;
+        }
     }
 
     /// Adds an export through the booked `sequences` if it would have a set-off, and returns whether it has. A later file

@@ -1,0 +1,42 @@
+//! The day up to which the books show all bank statements as booked.
+
+use std::collections::BTreeMap;
+
+use jiff::civil::Date;
+
+use crate::{ReadRequest, subtract_days};
+
+/// A bank account counts if it has a customer's receipt within this many days.
+pub(crate) const EVIDENCE_DAYS: u16 = 100;
+/// A statement needs a posted day. Without any evidence it is this old, so that it confirms and ends nothing recent.
+const UNPROVEN_AGE_DAYS: u16 = 365;
+/// A bank account that holds the posted day back by more days gets a warning.
+const MAX_SILENT_LAG_DAYS: u16 = 7;
+
+/// What the books show of their bank statements.
+pub(crate) struct BankEvidence {
+    /// By the name of each bank account into which customers pay: the day of its last entry from a statement.
+    pub last_days: BTreeMap<String, Date>,
+    /// The end of the last closed period.
+    pub closed_day: Option<Date>,
+}
+
+impl BankEvidence {
+    /// Returns the posted day, and a warning if one bank account holds it back.
+    pub fn select_posted_day(&self, request: &ReadRequest) -> (Date, Option<String>) {
+        let earliest = self.last_days.iter().min_by_key(|(_, day)| **day);
+        let proven_day = earliest.map(|(_, day)| subtract_days(*day, 1)).max(self.closed_day);
+        let attested_day = subtract_days(request.today, request.posting_delay_days);
+        let day = proven_day.min(Some(attested_day)).max(request.posted_through);
+        let day = day.unwrap_or(subtract_days(request.today, UNPROVEN_AGE_DAYS));
+        let latest_day = self.last_days.values().max().map(|latest_day| attested_day.min(*latest_day));
+        let is_held_back = latest_day.is_some_and(|latest_day| day < subtract_days(latest_day, MAX_SILENT_LAG_DAYS));
+        let warning = earliest.filter(|_| is_held_back).map(|(name, last_day)| {
+            format!(
+                "the bank account {name:?} has no entry from a statement after {last_day}, so later invoices are not set \
+                 off; book its statements, or close the period"
+            )
+        });
+        (day, warning)
+    }
+}
