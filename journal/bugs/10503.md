@@ -7,3 +7,4 @@
 - **Fix:** No limit refuses a payment.
 - **Cost:** Not measured.
 - **Test:** `checks/finds/books/queued_attestation_outlives_refused_payment.py`.
+- **Other causes of a refusal:** The outbox then queues a question with the amount, which outlasts posted days (`queued_credit_that_is_refused_becomes_a_question`). Under the number of the payment itself, that question broke P1 in six seeds of the campaign, so it has its own.

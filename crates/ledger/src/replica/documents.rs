@@ -6,10 +6,13 @@
 use super::outbox::PendingDocument;
 use super::{Clocks, Phase, Replica, WINDOW_ENTRIES};
 use crate::{
-    Document, DocumentBody, DocumentKind, DocumentRecord, DocumentState, Effects, LedgerEffect, OutboxRecord, Refusal,
-    Rejection, ReleaseTarget, RequestId, StoredEntry, Submission, SubmitError,
+    CreditOrigin, Document, DocumentBody, DocumentKind, DocumentRecord, DocumentState, Effects, LedgerEffect,
+    OutboxRecord, PendingCredit, Refusal, Rejection, ReleaseTarget, RequestId, StoredEntry, Submission, SubmitError,
+    Time,
 };
 
+/// The part of a number that fits into the number of its question.
+const MAX_QUOTED_BYTES: usize = 100;
 const MAX_PENDING_DOCUMENTS: usize = 100_000;
 
 impl Replica {
@@ -329,14 +332,29 @@ impl Replica {
             Err(rejection) if pending.is_stored => {
                 let refused_at = pending.earlier_rejection.as_ref().map_or(clocks.wall_time, |earlier| earlier.1);
                 let (link, document) = (self.connection.link, pending.get_document().clone());
+                // A request that still waits gets the rejection itself.
+                let question =
+                    build_question(&document, &rejection, refused_at).filter(|_| pending.requests.is_empty());
                 let refusal = Refusal { link, document, rejection: rejection.clone(), refused_at };
                 effects.emit(LedgerEffect::Refused(position, refusal.into()));
                 self.outbox.mark_refused(position, (rejection, refused_at));
+                question.into_iter().for_each(|question| self.queue_question(question, clocks, effects));
                 if !effects.has_holders() {
                     self.list_refusal(position, effects);
                 }
             }
             result => self.remove_document(position, result, effects),
+        }
+    }
+
+    /// Stores `question` in the outbox, unless its number is taken. From then on it keeps its amount out of lifts.
+    fn queue_question(&mut self, question: Document, clocks: Clocks, effects: &mut dyn Effects) {
+        if self.find_own_document(&question, effects).is_none()
+            && self.outbox.list_matches(DocumentKind::PendingCredit, &question.number).next().is_none()
+        {
+            self.outbox.start_submission(clocks.wall_time);
+            let position = self.outbox.insert(question.into(), None);
+            self.store_document(position, effects);
         }
     }
 
@@ -370,6 +388,27 @@ impl Replica {
         }
         effects.emit_when_durable(LedgerEffect::Reply(request, result));
     }
+}
+
+/// Returns the question that keeps the money of `document` out of set-offs, if that is a payment or a credit note which
+/// the log lacks after its `rejection`. Under the number of a payment it would make the ledger accept an old copy of that.
+fn build_question(document: &Document, rejection: &Rejection, refused_at: Time) -> Option<Document> {
+    let label = match (document.get_kind(), rejection) {
+        (_, Rejection::Covered | Rejection::Conflict | Rejection::Duplicate) => return None,
+        (DocumentKind::Payment, _) => "refused payment",
+        (DocumentKind::CreditNote, _) => "refused credit note",
+        _ => return None,
+    };
+    let number = format!("{label} {}", document.number[..document.number.floor_char_boundary(MAX_QUOTED_BYTES)].trim());
+    let text = "it was queued and then refused; record this, or dismiss it once you have entered it again";
+    let credit = PendingCredit {
+        amount: document.get_amount()?,
+        day: document.get_date().unwrap_or(refused_at.get_date()),
+        invoices: document.get_named_invoices().into(),
+        origin: CreditOrigin::UnclearCredit,
+        text: Some(text.into()),
+    };
+    Some(Document { number, body: DocumentBody::PendingCredit(credit) })
 }
 
 /// Returns the cause for `document` if the log has other content under its key. Under that of a release, this is the

@@ -333,3 +333,21 @@ fn converts_open_transfers_once_and_books_no_row_of_an_earlier_release_again() {
         }
     }
 }
+
+#[test]
+fn queued_credit_that_is_refused_becomes_a_question() {
+    let firms = &mut Firms::launch();
+    let Firms { mill, bakery, .. } = firms;
+    stop_peer(mill, bakery);
+    mill.run_json(&["confirm-payment", "Bakery", "T1", "--unannounced", "--amount", "100", "--invoice", "mistyped"]);
+    mill.run_json(&["credit-note", "Bakery", "N1", "50", "--invoice", "mistyped"]);
+    mill.run_json(&["posted-through", &format_day(0)]);
+    bakery.start();
+    wait_until("both are refused", || list_field(mill, "/v1/refusals", "number").as_array().unwrap().len() == 2);
+    assert_eq!(firms.get_debt_and_hold()[0], "150.00");
+    let Firms { mill, trustline, .. } = firms;
+    assert_eq!(list_field(mill, "/v1/transfers", "number").as_array().unwrap().len(), 2);
+    assert_eq!(mill.get_trustline(*trustline).unwrap().peer.clearable.to_string(), "0.00");
+    mill.run_json(&["resolve-transfer", &find_transfer(mill), "record"]);
+    assert_eq!(list_field(mill, "/v1/transfers", "number").as_array().unwrap().len(), 1);
+}
