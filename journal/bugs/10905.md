@@ -1,9 +1,9 @@
 # 10905: Lists have only one of two provisional directions
 
-- **Status:** fixed for the invoice list and ageing. The preview of a write-off (`BookedLog::finish`) was not changed.
+- **Status:** fixed.
 - **Found by:** a tester, which is a model.
 - **Symptom:** An invoice that a loop has cancelled shows no provisional amount.
-- **Cause:** The dry run finalized one direction.
-- **Fix:** It finalizes both.
+- **Cause:** The dry run, and the books of a departed peer, finalized one direction.
+- **Fix:** Both finalize both.
 - **Cost:** Not measured.
-- **Test:** `checks/finds/lifts/invoice_list_omits_one_provisional_direction.py`.
+- **Test:** `checks/finds/lifts/invoice_list_omits_one_provisional_direction.py`, `provisional_amounts_of_a_departed_peer_are_final_in_both_directions`.

@@ -1,4 +1,3 @@
-# Expected failure: bug 10406
 """The directory connector is removed while its file of set-offs is pending, the set-offs are exported and booked by hand, and it is set up again with --exports-are-booked. It then demands that the old file is booked too."""
 
 import csv

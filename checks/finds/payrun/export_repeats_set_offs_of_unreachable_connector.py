@@ -1,4 +1,3 @@
-# Expected failure: bug 10425
 """Xero becomes unreachable directly after the connector has booked a notice, and the owner falls back to files. Neither the removal nor the export warns, and the export has the booked set-off again."""
 
 import driver

@@ -223,6 +223,18 @@ impl DirectorySettings {
 }
 
 impl Connector for DirectorySettings {
+    fn read_pending_lines(&mut self) -> Result<Vec<BookingLine>> {
+        let Some(name) = self.find_pending_file()? else { return Ok(Vec::new()) };
+        Ok(serde_json::from_str(&read_text_file(&self.path.join(RECORD_DIRECTORY).join(format!("{name}.pending")))?)?)
+    }
+
+    fn withdraw_pending_lines(&mut self) -> Result<()> {
+        let Some(name) = self.find_pending_file()? else { return Ok(()) };
+        let record_path = self.path.join(RECORD_DIRECTORY).join(format!("{name}.pending"));
+        let paths = [self.path.join(PENDING_DIRECTORY).join(name), record_path];
+        Ok(paths.iter().try_for_each(|path| fs::remove_file(path).map_err(attach_path(path)))?)
+    }
+
     fn read_books(&mut self, request: &ReadRequest) -> Result<Books> {
         let open_items = match self.find_pending_file()? {
             Some(name) => {

@@ -113,6 +113,16 @@ pub trait Connector: Send {
     /// Reads the open items and the booked set-offs of one state of the books.
     fn read_books(&mut self, request: &ReadRequest) -> Result<Books>;
 
+    /// Returns the lines that [`Self::book_set_offs`] has left for a person to book.
+    fn read_pending_lines(&mut self) -> Result<Vec<BookingLine>> {
+        Ok(Vec::new())
+    }
+
+    /// Withdraws those lines.
+    fn withdraw_pending_lines(&mut self) -> Result<()> {
+        Ok(())
+    }
+
     /// Books those of `bookings` that the books lack, and completes what an earlier call has left. `file` has the same
     /// in the layout of [`Program::get_export_options`]. Returns whether [`Self::read_books`] would now show more.
     fn book_set_offs(&mut self, bookings: &[Booking], file: &str, matcher: &Matcher) -> Result<bool>;

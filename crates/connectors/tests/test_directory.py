@@ -161,3 +161,31 @@ def test_reports_an_exporter_that_has_stopped(exchange: Exchange) -> None:
     for _ in range(9):
         exchange.network.advance_day()
     assert "has an export of receivables" in exchange.mill.run_connector()["error"]
+
+
+@pytest.mark.parametrize("is_exported_again", [False, True])
+def test_new_setup_keeps_a_pending_file_unless_an_export_has_replaced_it(
+    exchange: Exchange, is_exported_again: bool
+) -> None:
+    mill, day = exchange.mill, str(exchange.network.today)
+    exchange.set_off_bill()
+    exchange.network.advance_day()
+    exchange.export_rows("receivables", "M-1,1000", "C-1,-100")
+    assert exchange.run_connector()[1].startswith("Book set-offs/")
+    mill.run_command("connector", "remove")
+    assert len(mill.call("GET", "/v1/set-off-exports")["items"]) == 1
+    if is_exported_again:
+        mill.run_command("export", "odoo", "--from", day, "--to", day)
+    mill.run_command("connector", "directory", str(exchange.directory), "--layout", "odoo", "--exports-are-booked")
+    assert exchange.count_pending_files() == (0 if is_exported_again else 1)
+    assert exchange.run_connector()[1].startswith("Book set-offs/") != is_exported_again
+
+
+def test_removal_needs_confirmation_if_unreadable_books_may_have_a_set_off(exchange: Exchange) -> None:
+    exchange.set_off_bill()
+    exchange.network.advance_day()
+    exchange.directory.rename(exchange.directory.with_name("moved"))
+    with pytest.raises(RuntimeError, match="may have booked already"):
+        exchange.mill.run_command("connector", "remove")
+    exchange.mill.run_command("connector", "remove", "--yes")
+    assert exchange.mill.call("GET", "/v1/connector")["program"] is None

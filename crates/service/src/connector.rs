@@ -178,14 +178,18 @@ impl Service {
                 "set the option collected-customers to those whose invoices are factored or collected by direct debit, or to none",
             ));
         }
-        self.record_bookings(&mut stored).await;
         let policy = self.outbound.clone();
         request.program = run_blocking(move || request.program.complete_authorization(&policy)).await?;
-        let (program, last_export) =
-            (Some(request.program.format_label()), self.read_set_off_exports().await?.find_last());
+        let program = Some(request.program.format_label());
         // Other books need not have the entries that these had.
         let has_other_books = program != self.get_connector().program;
-        if let Some(export) = last_export.filter(|_| has_other_books && !request.exports_are_booked) {
+        let record_result = self.record_bookings(&mut stored, has_other_books).await;
+        // The same books show their entries again, and an unreadable file may have named them.
+        if has_other_books && stored.is_some() {
+            record_result?;
+        }
+        let exports = self.read_set_off_exports().await?;
+        if let Some(export) = exports.find_last().filter(|_| has_other_books && !request.exports_are_booked) {
             return Err(ServiceError::invalid(format!(
                 "the connector continues after export {} of set-offs; book all exports, and set the option exports-are-booked",
                 export.number
@@ -193,7 +197,13 @@ impl Service {
         }
         let old_day = stored.as_ref().and_then(|file| file.request.manual_booking_day);
         request.manual_booking_day = request.exports_are_booked.then(|| self.get_firm_view().today).or(old_day);
-        let books = self.read_books(&mut self.open_session(&request).await?, &request).await?;
+        let mut session = self.open_session(&request).await?;
+        let pending_lines = session.call(|connector| connector.read_pending_lines()).await?;
+        if request.exports_are_booked && pending_lines.iter().any(|line| exports.has_replaced_line(line)) {
+            session.call(|connector| connector.withdraw_pending_lines()).await?;
+        }
+        let books = self.read_books(&mut session, &request).await?;
+        drop(session);
         self.set_source(SourceRequest { source: Source::Books, from: None }).await?;
         if request.exports_are_booked {
             let mut exports = self.read_set_off_exports().await?;
@@ -206,22 +216,57 @@ impl Service {
         self.run_connector(false).await
     }
 
-    /// Deletes the connector and its credentials.
-    pub async fn remove_connector(self: &Arc<Self>) -> Result<(), ServiceError> {
+    /// Deletes the connector and its credentials. It needs `confirm` if the books may have set-offs that no export has.
+    pub async fn remove_connector(self: &Arc<Self>, confirm: bool) -> Result<(), ServiceError> {
         let mut stored = self.connector.file.lock().await;
-        self.record_bookings(&mut stored).await;
+        self.record_bookings(&mut stored, true).await.or_else(|error| confirm.then_some(()).ok_or(error))?;
         self.save_connector(&mut stored, None).await
     }
 
-    /// Records what the books of `stored` have gained since the last run, if they can be read, so that no later export has it.
-    async fn record_bookings(self: &Arc<Self>, stored: &mut Option<ConnectorFile>) {
-        if self.refresh_tokens(stored).await.is_ok()
-            && let Some(ConnectorFile { request, .. }) = stored
-            && let Ok(mut session) = self.open_session(request).await
-            && let Ok(books) = self.read_books(&mut session, request).await
-        {
-            self.plan_bookings(&request.program, Some(books.booked_lines)).await.ok();
-        }
+    /// Records what the books of `stored` have gained since the last run, so that no later export has it. With `is_last`,
+    /// a file that waits to be booked becomes an export too. It fails if the books may have more than that.
+    async fn record_bookings(
+        self: &Arc<Self>,
+        stored: &mut Option<ConnectorFile>,
+        is_last: bool,
+    ) -> Result<(), ServiceError> {
+        let record = async {
+            self.refresh_tokens(stored).await?;
+            let Some(ConnectorFile { request, .. }) = stored else {
+                return self.get_connector().error.map_or(Ok(()), |error| Err(ServiceError::invalid(error)));
+            };
+            let mut session = self.open_session(request).await?;
+            let mut lines = self.read_books(&mut session, request).await?.booked_lines;
+            if is_last {
+                lines.extend(session.call(|connector| connector.read_pending_lines()).await?);
+            }
+            let has_gap = self.plan_bookings(&request.program, Some(lines)).await?.0.has_gap;
+            if has_gap {
+                Err(ServiceError::invalid("the last run has booked only some of its set-offs"))
+            } else {
+                Ok(())
+            }
+        };
+        let Err(cause) = record.await else { return Ok(()) };
+        let books = self.books.clone();
+        let list_references = move |ledger: &_| {
+            Ok(books.run_query(ledger, |snapshot| {
+                let exports = books.read_exports(snapshot)?;
+                let bookings = exports.plan_bookings(snapshot, ledger, &[], false, read_wall_clock())?.bookings;
+                let lines =
+                    bookings.iter().map(|booking| &booking.lines[0]).filter(|line| exports.find_line(line).is_none());
+                Ok(Vec::from_iter(lines.map(|line| line.reference.clone())))
+            })?)
+        };
+        let references = self.read_ledger(list_references).await?;
+        let Some(reference) = references.first() else { return Ok(()) };
+        let message = format!(
+            "the next export has {} set-offs from {reference} on, which the connector may have booked already ({}); try \
+             again later, or look for them in the books and confirm the connector's removal",
+            references.len(),
+            cause.message
+        );
+        Err(ServiceError::new(ErrorCode::NeedsConfirmation, message).with_parameter("option", "confirm"))
     }
 
     /// Runs the connector now. With `confirm` it imports in spite of concerns. The status has any error of the run.

@@ -80,7 +80,11 @@ enum Command {
         yes: bool,
     },
     /// Delete the connector and its credentials
-    Remove,
+    Remove {
+        /// Remove it although its books cannot be read, and may have set-offs that the next export has too
+        #[arg(long)]
+        yes: bool,
+    },
 }
 
 #[derive(clap::Args, serde::Serialize)]
@@ -151,7 +155,9 @@ pub fn run_command(Arguments { command, action }: Arguments) -> anyhow::Result<(
             put_program(attestation, json!({"directory": settings}))?
         }
         Some(Command::Run { yes }) => client.post(&format!("/v1/connector/run?confirm={yes}"), &())?,
-        Some(Command::Remove) => client.delete("/v1/connector").and_then(|()| client.get("/v1/connector", &[]))?,
+        Some(Command::Remove { yes }) => {
+            client.delete(&format!("/v1/connector?confirm={yes}")).and_then(|()| client.get("/v1/connector", &[]))?
+        }
         None => client.get("/v1/connector", &[])?,
     };
     let status: ConnectorStatus = serde_json::from_value(response.clone())?;

@@ -167,6 +167,24 @@ impl SetOffExports {
         Ok(plan)
     }
 
+    /// Returns the index of the first export that has the set-off of `line`.
+    pub fn find_line(&self, line: &BookingLine) -> Option<usize> {
+        let (prefix, sequence) = parse_reference(&line.reference)?;
+        let has_line = |(id, last): (&TrustlineId, &u64)| sequence <= *last && format_notice_number(*id, "") == prefix;
+        self.0.iter().position(|export| export.sequences.iter().any(has_line))
+    }
+
+    /// Returns whether `line` of a directory's pending file is in an export other than that file.
+    pub fn has_replaced_line(&self, line: &BookingLine) -> bool {
+        let Some((first, later)) = self.find_line(line).and_then(|index| self.0[index..].split_first()) else {
+            return false;
+        };
+        let [first_date, last_date] = first.period.get_dates();
+        let mut periods =
+            later.iter().filter(|export| !export.is_directory_file).map(|export| export.period.get_dates());
+        !first.is_directory_file || periods.any(|[from, to]| from <= last_date && first_date <= to)
+    }
+
     /// Fails if a file has booked a provisional amount of `trustline` as final, because only a file reverses that.
     fn check_assumed_payments(&self, trustline: &Trustline) -> Result<(), ReportError> {
         if self.list_assumed_payments(trustline).map(|payment| payment.amount).sum::<Amount>() == Amount::ZERO {
@@ -203,7 +221,12 @@ impl SetOffExports {
         let to = to_civil_date(Date(get_first_provisional_date(now).0 - 1));
         let from = self.find_last().and_then(|last| last.to.tomorrow().ok()).map(|from| from.min(to));
         let (period, is_new) = (Period { from, to: Some(to) }, !sequences.is_empty());
-        let export = SetOffExport { sequences, is_read_back, ..self.start_next_record(period, now) };
+        let export = SetOffExport {
+            sequences,
+            is_read_back,
+            is_directory_file: !is_read_back,
+            ..self.start_next_record(period, now)
+        };
         self.0.extend(is_new.then_some(export));
         is_new
     }

@@ -58,6 +58,9 @@ pub struct SetOffExport {
     /// A connector has booked it, and reads it back from the books.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_read_back: bool,
+    /// A connector has written it into a watched directory.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_directory_file: bool,
     /// If it stands for the exports of release 0.4.0: the [`ExportDates::minimums`] within its period.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     legacy_minimums: BTreeMap<TrustlineId, Vec<(u64, Date)>>,

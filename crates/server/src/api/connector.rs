@@ -20,6 +20,14 @@ struct RunQuery {
     confirm: bool,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct RemovalQuery {
+    /// Removes it although its books cannot be read, and may have set-offs that the next export has too.
+    #[serde(default)]
+    confirm: bool,
+}
+
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct XeroAuthorizationRequest {
@@ -61,9 +69,13 @@ async fn start_xero_authorization(Json(request): Json<XeroAuthorizationRequest>)
 }
 
 /// Remove the connector and its credentials
-#[utoipa::path(delete, path = "/v1/connector", tag = "books", responses((status = 204, description = "It is removed")))]
-async fn remove_connector(State(service): ServiceState) -> Result<StatusCode, ApiError> {
-    service.remove_connector().await?;
+#[utoipa::path(delete, path = "/v1/connector", tag = "books", params(RemovalQuery),
+    responses((status = 204, description = "It is removed")))]
+async fn remove_connector(
+    State(service): ServiceState,
+    Query(query): Query<RemovalQuery>,
+) -> Result<StatusCode, ApiError> {
+    service.remove_connector(query.confirm).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

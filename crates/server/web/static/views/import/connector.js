@@ -26,6 +26,9 @@ const ATTESTATION_FIELDS = [
 ];
 
 /** @type {Field[]} */
+const REMOVAL_FIELDS = [{ name: "confirm", label: "Also if the books cannot be read", type: "checkbox" }];
+
+/** @type {Field[]} */
 const TRYTON_FIELDS = [
   { name: "url", label: "Server and database", type: "word", hint: "Such as https://books.example/bakery" },
   { name: "user", type: "word", hint: "It has one company, and the group Accounting." },
@@ -99,7 +102,12 @@ function createXeroButton() {
 
 /** @param {import("#api").ConnectorStatus} status */
 function renderStatus({ program, last_run_at, last_success_at, posted_through, error, waiting_for, ...status }) {
-  const removal = { title: "Remove connector", note: "This deletes its credentials too.", submitLabel: "Remove" };
+  const removal = {
+    title: "Remove connector",
+    note: "This deletes its credentials too.",
+    submitLabel: "Remove",
+    fields: REMOVAL_FIELDS,
+  };
   const createRunButton = (/** @type {string} */ label, /** @type {boolean} */ confirm) =>
     createOwnerActionButton(label, () => sendRequest("POST", `${PATH}/run`, { confirm }));
   return [
@@ -121,7 +129,8 @@ function renderStatus({ program, last_run_at, last_success_at, posted_through, e
       createSetupButton("Connect Tryton", "tryton", TRYTON_FIELDS),
       createXeroButton(),
       createSetupButton("Watch a directory", "directory", DIRECTORY_FIELDS),
-      program && createOwnerFormButton(removal.title, removal, () => sendRequest("DELETE", PATH)),
+      program &&
+        createOwnerFormButton(removal.title, removal, ({ confirm }) => sendRequest("DELETE", PATH, { confirm })),
     ),
   ];
 }
