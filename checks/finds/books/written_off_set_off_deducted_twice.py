@@ -39,7 +39,16 @@ def run_scenario(options):
         circle.wait_until_idle()
         time.sleep(2)
         print("open invoices:", mill.list_open_invoices(bakery))
-        return compare_results(("balance", "4000.00", mill.get_balance(bakery)))
+        balances = [mill.get_balance(bakery)]
+        # The books show the same rows before and after they get the real set-off with the reversal.
+        if not options.control:
+            mill.call_api("DELETE", f"/v1/trustlines/{mill.get_trustline_id(bakery)}/write-off")
+        circle.advance_to_day(5)
+        for day, export_number in (3, number), (4, mill.export_set_offs(3, 4)[1]):
+            mill.import_complete_export(rows[1:], day, export_number)
+            circle.wait_until_idle()
+            balances.append(mill.get_balance(bakery))
+        return compare_results(("balances", ["4000.00"] * 3, balances))
 
 
 driver.run_main(run_scenario, control=0)
