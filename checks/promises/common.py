@@ -21,6 +21,12 @@ def parse_amount(text: str) -> int:
     return int(text.replace(".", ""))
 
 
+def parse_total_debt(trustline: dict[str, Any]) -> int:
+    """Return the balance of trustline in cents, with the part that exceeds a limit."""
+    excesses = [parse_amount(trustline[account]["over_limit"]) for account in ("receivables", "payables")]
+    return parse_amount(trustline["balance"]) + excesses[0] - excesses[1]
+
+
 def map_parallel(function: Callable[[Any], Any], values: Iterable[Any]) -> list[Any]:
     with ThreadPoolExecutor(16) as pool:
         return list(pool.map(function, values))

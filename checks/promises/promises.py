@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from circulation import compute_circulation
-from common import DAY_SECONDS, parse_amount
+from common import DAY_SECONDS, parse_amount, parse_total_debt
 
 SAFETY_PROMISES = {
     "P1 saved": "A document that was answered `saved` is in both logs once",
@@ -158,7 +158,8 @@ class Replay:
         self.balances.append(self.balances[-1] + change)
         self.lifted_sums.append(self.lifted_sums[-1] - lift_change)
         for side, exposure in exposures.items():
-            if self.is_typed and self.compute_exposure(side) > exposure:
+            # No limit refuses a credit. Its excess is `over_limit`, so `check_logs` checks the balances that were shown.
+            if self.is_typed and kind not in ("credit_note", "payment") and self.compute_exposure(side) > exposure:
                 limit = self.record["limits"][f"{side} {self.first + self.second - side}"]
                 self.results.check_condition(
                     "P2 limit",
@@ -196,23 +197,28 @@ def check_logs(record: dict[str, Any], replays: Replays, results: Results) -> No
             parse_firm(item["peer_name"]),
             item["entry_count"],
             item["head_hash"],
-            parse_amount(item["balance"]),
+            parse_total_debt(item),
             None,
+            parse_amount(item["balance"]),
         ]
         for index, firm in enumerate(record["firms"])
         for item in firm["trustlines"]
     ]
     for head in record.get("heads", []) + final_heads:
-        index, peer, entry_count, head_hash, balance, _ = head
+        index, peer, entry_count, head_hash, total = head[:5]
         replay = replays[min(index, peer), max(index, peer)]
         is_kept = not entry_count or (
             entry_count <= len(replay.entries) and replay.entries[entry_count - 1]["hash"] == head_hash
         )
         results.check_condition(
             "P1 head",
-            is_kept and (not replay.is_typed or balance == replay.get_sign(index) * replay.balances[entry_count]),
+            is_kept and (not replay.is_typed or total == replay.get_sign(index) * replay.balances[entry_count]),
             head,
         )
+        if replay.is_typed:
+            balance = head[6]
+            limit = record["limits"][f"{index} {peer}" if balance > 0 else f"{peer} {index}"]
+            results.check_condition("P2 limit", abs(balance) <= limit, head, limit)
 
 
 def check_lifts(replays: Replays, results: Results) -> None:

@@ -14,6 +14,7 @@ from common import (
     get_error_code,
     map_parallel,
     parse_amount,
+    parse_total_debt,
     wait_until,
 )
 from network import DISK_FAULTS, LINK_FAULTS, PROCESS_FAULTS, Network
@@ -81,8 +82,9 @@ class TradeScenario:
                             peer,
                             body["entry_count"],
                             body["head_hash"],
-                            parse_amount(body["balance"]),
+                            parse_total_debt(body),
                             self.network.get_time(),
+                            parse_amount(body["balance"]),
                         ]
                     )
             elif not self.load_event.is_set():

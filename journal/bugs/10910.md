@@ -6,4 +6,4 @@
 - **Cause:** The abort returned the amount as restorable.
 - **Fix:** `finalize` makes the reserved amounts due.
 - **Cost:** Not measured.
-- **Test:** `no_restore_starts_after_finalize`.
+- **Test:** `checks/finds/lifts/lift_restores_an_amount_after_finalize.py`, `no_restore_starts_after_finalize`.

@@ -1,4 +1,3 @@
-# Expected failure: bug 10910
 """`finalize` answers "Saved" while a restore has reserved the provisional amount, and does nothing. That restore aborts, and a lift that
 starts afterwards takes the whole 1,000.00 back."""
 
