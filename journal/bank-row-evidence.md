@@ -10,6 +10,7 @@ Both came from searching a peer's name inside other text. The options were compa
 | **A contained name of several words matches between delimiters** | Chosen. Delimiters are separators, numbers, labels such as `from`, and the name's own legal form. In a column of names it must come first |
 
 Any other contained, truncated or reordered name is approximate. Its credit is a question. Its debit needs an invoice number, because the peer would read the amount.
+The second version asked about 7 of 14 common spellings, so streets and leading codes now count as delimiters too ([12405](bugs/12405.md)).
 The first version also split words at each capital to find joined address lines, and so split `GmbH`.
 
 A run's reference outranks the name, since the account may belong to another firm of a group. It stops doing so for rows after the end of its announcement, which have a copied text.

@@ -13,4 +13,5 @@ come from the testers' samples and from the layouts that the parser already read
 A gap therefore lowers the posted day to the day before it, and no option overrides it. A running balance passes if its rows form one chain in any order, or if each day's sum leads
 from a balance of the day before to one of that day. The gap starts on that day before, whose last row may be the missing one.
 
+Sequence numbers, notifications and pending rows first gave gaps that no file could close ([12408](bugs/12408.md), [12409](bugs/12409.md), [12415](bugs/12415.md)).
 An account whose statement ends before the attested day is no gap, because it looks like one without later rows.

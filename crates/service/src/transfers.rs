@@ -129,9 +129,10 @@ impl Service {
         let (guard, views, transfer_id) = (self.start_plan().await, self.read_accounts().await, id.clone());
         let find_transfer = move |ledger: &_| {
             let (view, transfer) = Transfer::find(&views, ledger, &transfer_id)?;
-            Ok::<_, ServiceError>((view.link, transfer))
+            let dismissal = view.read(ledger, |account| account.dismiss_own_debit(&transfer));
+            Ok::<_, ServiceError>((view.link, transfer, dismissal.map_err(ServiceError::internal)?))
         };
-        let (link, transfer) = self.read_ledger(find_transfer).await?;
+        let (link, transfer, debit_dismissal) = self.read_ledger(find_transfer).await?;
         let documents = match resolution {
             Resolution::Record => {
                 drop(guard);
@@ -152,7 +153,8 @@ impl Service {
                     .await?
                     .remove(0);
             }
-            Resolution::Returned => transfer.build_return(amount)?,
+            // A return is no payment of this firm.
+            Resolution::Returned => transfer.build_return(amount)?.into_iter().chain(debit_dismissal).collect(),
             _ if amount.is_some() => return Err(ServiceError::invalid("only record and returned take an amount")),
             Resolution::Dismiss | Resolution::Duplicate => vec![transfer.build_dismissal()],
         };

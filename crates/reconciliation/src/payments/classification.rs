@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use sinbrook_formats::calendar::to_protocol_date;
 use sinbrook_formats::import::bank::{BankTransaction, KnownNumber, NumberIndex, NumberKind, Payer, PayerIndex};
 use sinbrook_formats::import::matching::is_same_firm;
+use sinbrook_formats::run_references::is_run_reference;
 use sinbrook_formats::table::denotes_currency;
 use sinbrook_protocol::ledger::{
     CreditOrigin, Date, DocumentBody, DocumentKey, DocumentKind, HoldReason, Side, Source,
@@ -188,10 +189,11 @@ impl<'a> Classifier<'a> {
         &self.relations[&document.link].announcements[&(document.kind, document.number.clone())]
     }
 
-    /// Returns whether `transaction` is early enough to be the transfer of `announcement`. A later one has a copied text.
-    fn may_be_announced(&self, transaction: &BankTransaction, announcement: &KnownNumber) -> bool {
+    /// Returns whether `transaction` is early enough to be the transfer of `announcement`, which it may
+    /// follow by `day_count` days. A later one has a copied text.
+    fn may_be_announced(&self, transaction: &BankTransaction, announcement: &KnownNumber, day_count: i32) -> bool {
         let day = to_protocol_date(transaction.booking_date.min(transaction.value_date));
-        self.get_announcement(announcement).last_day.is_none_or(|last_day| day <= last_day)
+        self.get_announcement(announcement).last_day.is_none_or(|last_day| day <= last_day.add_days(day_count))
     }
 
     fn has_new_name(&self, transaction: &BankTransaction, link: LinkId) -> bool {
@@ -204,7 +206,7 @@ impl<'a> Classifier<'a> {
         let party = self.payers.find_payer(transaction);
         // A bank shows the name of the account's holder, which may be another peer. No third firm knows a run's reference.
         let mut runs = self.numbers.find_run_announcements(transaction, kinds[0]);
-        runs.retain(|run| party.get_link().is_none() || self.may_be_announced(transaction, run));
+        runs.retain(|run| party.get_link().is_none() || self.may_be_announced(transaction, run, 0));
         match (runs.first(), &party.links[..]) {
             _ if transaction.is_batch => (Payer { is_approximate: true, ..party }, false),
             (Some(run), _) if runs.iter().all(|other| other.link == run.link) => (Payer::from_link(run.link), true),
@@ -212,6 +214,16 @@ impl<'a> Classifier<'a> {
             (_, &[link])
                 if (transaction.counterparty.is_empty() || self.has_new_name(transaction, link))
                     && self.numbers.has_clear_number(transaction, kinds[1], link) =>
+            {
+                (Payer::from_link(link), false)
+            }
+            (_, &[link])
+                if party.has_whole_name
+                    && self
+                        .numbers
+                        .find_invoices(transaction, kinds[1], Some(link))
+                        .iter()
+                        .any(|invoice| invoice.link == link && invoice.is_open) =>
             {
                 (Payer::from_link(link), false)
             }
@@ -231,7 +243,7 @@ impl<'a> Classifier<'a> {
         // The references of several firms' runs.
         named.extend(
             self.numbers.find_run_announcements(transaction, NumberKind::PeerAnnouncement).into_iter().filter(|run| {
-                payer.get_link().is_some_and(|link| link != run.link) && self.may_be_announced(transaction, run)
+                payer.get_link().is_some_and(|link| link != run.link) && self.may_be_announced(transaction, run, 0)
             }),
         );
         let mut parts = self.split_transaction(transaction, &payer, &named, Role::Credit);
@@ -270,6 +282,7 @@ impl<'a> Classifier<'a> {
         let (party, _) = self.find_party(transaction, [NumberKind::OwnAnnouncement, NumberKind::Payable]);
         let find_invoices = |kind| {
             let mut invoices = self.numbers.find_invoices(transaction, kind, party.get_link());
+            let is_exact_sum = Amount::sum_capped(invoices.iter().map(|invoice| invoice.amount)) == -transaction.amount;
             // Wages and taxes have numbers too.
             invoices.retain(|invoice| match party.get_link() {
                 _ if transaction.is_reversal => true,
@@ -277,7 +290,7 @@ impl<'a> Classifier<'a> {
                 None => {
                     invoice.number.contains(char::is_alphabetic)
                         || party.links.contains(&invoice.link)
-                            && self.numbers.has_clear_number(transaction, kind, invoice.link)
+                            && (is_exact_sum || self.numbers.has_clear_number(transaction, kind, invoice.link))
                 }
             });
             invoices
@@ -297,8 +310,16 @@ impl<'a> Classifier<'a> {
             parts.retain(|part| self.relations[&part.link].is_customer || (is_marked && !is_own_payment));
         }
         // A payer may write the word for a return itself, so a debit to a peer counts unless it returns that peer's money.
-        if !transaction.is_reversal || party.get_link().is_some() {
+        if !transaction.is_reversal
+            || party.get_link().is_some_and(|link| receivables.iter().all(|invoice| invoice.link != link))
+        {
             payables.retain(|invoice| party.get_link().is_none_or(|link| link == invoice.link));
+            // A supplier may confirm a cheque before the bank debits it. The next instalment names an open invoice.
+            let may_be_cheque = payables.iter().all(|invoice| !invoice.is_open);
+            quoted.retain(|item| {
+                let day_count = if may_be_cheque && !is_run_reference(&item.number) { MAX_TRANSFER_DAYS } else { 0 };
+                self.may_be_announced(transaction, item, day_count)
+            });
             let covered = self.take_announcements(transaction, &mut quoted, debited);
             let is_announced = |invoice: &KnownNumber| {
                 let mut announcements = covered.iter().filter(|item| item.link == invoice.link);
@@ -317,7 +338,11 @@ impl<'a> Classifier<'a> {
             let may_pay = |part: &Part| match &self.relations[&part.link] {
                 _ if is_own_payment => true,
                 Relation { is_customer: false, is_supplier, .. } => *is_supplier || !is_marked,
-                Relation { is_supplier, .. } => !is_marked && (*is_supplier || receivables.is_empty()),
+                Relation { is_supplier, .. } => {
+                    !is_marked
+                        && (*is_supplier
+                            || (receivables.is_empty() && transaction.reference.contains(char::is_numeric)))
+                }
             };
             parts.extend(
                 self.split_transaction(transaction, payee, &payables, Role::OwnDebit).into_iter().filter(may_pay),
@@ -327,7 +352,12 @@ impl<'a> Classifier<'a> {
             // These peers know the amount, since each has paid it.
             let links = self.returned_payments.get(&-transaction.amount).into_iter().flatten().copied().collect();
             let role = Role::UnclearDebit("it is a return that names no firm, and this one has paid its amount".into());
-            parts = self.split_transaction(transaction, &Payer { links, is_approximate: true }, &[], role);
+            parts = self.split_transaction(
+                transaction,
+                &Payer { links, is_approximate: true, has_whole_name: false },
+                &[],
+                role,
+            );
         }
         let advice = match party.links.first() {
             _ if !parts.is_empty() => return Ok(parts),
@@ -353,16 +383,17 @@ impl<'a> Classifier<'a> {
         debited: &mut BTreeSet<(LinkId, String)>,
     ) -> Vec<&'n KnownNumber> {
         let get_key = |document: &&KnownNumber| (document.link, document.number.clone());
-        quoted.retain(|item| self.may_be_announced(transaction, item) && !debited.contains(&get_key(item)));
+        quoted.retain(|item| !debited.contains(&get_key(item)));
         let (amount, total) = (-transaction.amount, Amount::sum_capped(quoted.iter().map(|item| item.amount)));
         let has_all = total == amount
             || (transaction.is_batch && total < amount)
             || self.describe_currency(transaction).is_some();
-        let covered = match quoted.iter().position(|item| item.amount == amount) {
-            Some(index) => vec![quoted.remove(index)],
-            None if has_all => std::mem::take(quoted),
-            None => Vec::new(),
-        };
+        let covered =
+            match quoted.iter().position(|item| [amount, amount - transaction.debit_charge].contains(&item.amount)) {
+                Some(index) => vec![quoted.remove(index)],
+                None if has_all => std::mem::take(quoted),
+                None => Vec::new(),
+            };
         debited.extend(covered.iter().map(get_key));
         covered
     }

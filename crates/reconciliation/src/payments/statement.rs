@@ -33,6 +33,8 @@ use sinbrook_formats::numbers::hash_text;
 pub(super) const MAX_TRANSFER_DAYS: i32 = 5;
 /// The most rows of one customer, day and amount with which a row is compared. Beyond them it may be a question.
 const MAX_COMPARED_ROWS: usize = 256;
+/// Precedes the hash of its file's format at the end of the number of an own debit.
+const FORMAT_LABEL: &str = " format ";
 const REDATED_CAUSE: &str = "another file has a row of this amount on a nearby day, which may be this one";
 const EARLY_PAYMENT_CAUSE: &str = "a payment that was typed before the source became bank may have this money";
 const RECENT_PAYMENT_CAUSE: &str = "a payment of this amount was entered by hand, and may have this money";
@@ -161,6 +163,8 @@ struct FileDates {
     last_day: Option<Date>,
     /// Equal for the files of one import that have the same layout and columns.
     format_index: usize,
+    /// The same across imports. It has 24 bits.
+    format_hash: u32,
 }
 
 /// Plans the import of `statements`, which the owner hands in together. `views` are all trustlines, indexed by link.
@@ -186,8 +190,9 @@ pub fn plan_statements(
     let format_hash = &hash_text(&format!("{formats:?}"));
     for (index, statement) in statements.into_iter().enumerate() {
         let (first_day, last_day) = (statement.get_first_day(), statement.get_last_day());
-        let file_dates =
-            FileDates { first_day, last_day, format_index: formats.range(..describe_format(&statement)).count() };
+        let format = describe_format(&statement);
+        let format_hash = u32::from_str_radix(&hash_text(&format)[..6], 16).expect("a hash is hexadecimal");
+        let file_dates = FileDates { first_day, last_day, format_index: formats.range(..format).count(), format_hash };
         let outputs = (&mut rows_by_link, &mut plan.unassigned_credits);
         plan.reports.push(classify_rows(&classifier, &views, statement, (index, file_dates), outputs));
     }
@@ -450,9 +455,13 @@ impl AccountPlanner<'_, '_> {
         let mut earlier_prefixes = BTreeSet::new();
         for file_rows in rows.chunk_by(|first, second| first.item_index.0 == second.item_index.0) {
             let mut absent_counts = self.count_absent_payments(file_rows, &earlier_prefixes);
-            let file_prefixes = BTreeSet::from_iter(file_rows.iter().map(|row| row.prefix.as_str()));
+            let mut matched_debits = BTreeSet::new();
             for group in file_rows.chunk_by(|first, second| first.prefix == second.prefix) {
-                let numbers = self.plan_group(group, &file_prefixes, &mut absent_counts);
+                if group[0].role == Role::OwnDebit {
+                    group.iter().for_each(|row| self.plan_debit(row, &mut matched_debits));
+                    continue;
+                }
+                let numbers = self.plan_group(group, &mut absent_counts);
                 new_numbers.entry(group[0].prefix.clone()).or_default().extend(numbers);
                 earlier_prefixes.insert((group[0].prefix.as_str(), group[0].file_dates.format_index));
             }
@@ -483,7 +492,7 @@ impl AccountPlanner<'_, '_> {
         rows: &[Row],
         earlier_prefixes: &BTreeSet<(&str, usize)>,
     ) -> BTreeMap<String, usize> {
-        let (FileDates { first_day, last_day, format_index }, mut counts) = (rows[0].file_dates, BTreeMap::new());
+        let (FileDates { first_day, last_day, format_index, .. }, mut counts) = (rows[0].file_dates, BTreeMap::new());
         let has_earlier_format =
             |day| Some(day) <= self.period.old_day && self.format_start.is_none_or(|start| day < start);
         let booking_rows =
@@ -551,36 +560,57 @@ impl AccountPlanner<'_, '_> {
         &self.plan.reports[row.item_index.0].items[row.item_index.1]
     }
 
-    /// Returns the number and the invoices of each reported debit with the booking date and the amount of `row`, and with
-    /// a value date that its file, which has `file_prefixes`, does not show for that amount.
-    fn list_redated_debits(&mut self, row: &Row, file_prefixes: &BTreeSet<&str>) -> Vec<(String, Vec<String>)> {
-        let BankTransaction { value_date, booking_date, amount, .. } = self.get_item(row).transaction;
-        let (day, mut debits) = (to_protocol_date(booking_date).add_days(MAX_TRANSFER_DAYS), Vec::new());
-        // The number has the amount only if its file showed the peer's name, or an earlier release made it.
-        let amounts = [amount, Amount::ZERO].into_iter();
-        let prefixes = amounts.flat_map(|amount| {
-            list_nearby_days(value_date).map(move |day| format_prefix(OWN_DEBIT_LABEL, day, amount))
-        });
-        for prefix in prefixes.filter(|prefix| !file_prefixes.contains(prefix.as_str())) {
-            for number in self.account.list_row_numbers(DocumentKind::PendingCredit, &prefix) {
-                let document = self.account.find_own_document(DocumentKind::PendingCredit, &number);
+    /// Plans the own debit `row`. `matched` has the numbers of the debits that earlier rows of its file have repeated.
+    fn plan_debit(&mut self, row: &Row, matched: &mut BTreeSet<String>) {
+        let (item, id) = (self.get_item(row), self.account.view.id);
+        let (BankTransaction { value_date, booking_date, amount, .. }, invoices) =
+            (item.transaction.clone(), item.invoices.clone());
+        let format_suffix = format!("{FORMAT_LABEL}{:06x}", row.file_dates.format_hash);
+        let number = format_number(&row.prefix, id, &row.key)
+            + &format_account_suffix(id, item.transaction.account.as_deref())
+            + &format_suffix;
+        // A number has the amount only if its file showed the peer's name, or an earlier release made it.
+        let list_prefixes = |day| [amount, Amount::ZERO].map(|amount| format_prefix(OWN_DEBIT_LABEL, day, amount));
+        let has_number = |prefix: &String| {
+            !self
+                .account
+                .list_own_numbers(DocumentKind::PendingCredit, &format_number(prefix, id, &row.key), 1)
+                .is_empty()
+        };
+        if list_prefixes(value_date).iter().any(has_number) || self.options.archived_keys.contains(&row.key) {
+            return self.apply_action(row, number, Action::Skip("an earlier import has it"));
+        }
+        // One format prints one debit alike, so only a debit of another format can be this one.
+        let (day, mut others) = (to_protocol_date(booking_date).add_days(MAX_TRANSFER_DAYS), Vec::new());
+        for prefix in list_nearby_days(value_date).flat_map(list_prefixes) {
+            let mut numbers = self.account.list_row_numbers(DocumentKind::PendingCredit, &prefix);
+            numbers.retain(|other| {
+                other.contains(FORMAT_LABEL) && !other.ends_with(&format_suffix) && !matched.contains(other)
+            });
+            for other in numbers.into_iter().take(MAX_COMPARED_ROWS) {
+                let document = self.account.find_own_document(DocumentKind::PendingCredit, &other);
                 if let Some(DocumentBody::PendingCredit(credit)) = document.map(|document| document.body) {
                     let has_amount = credit.amount == row.amount || prefix.ends_with(&format!(" {} ", amount.abs()));
-                    debits.extend((credit.day == day && has_amount).then_some((number, credit.invoices)));
+                    others.extend((credit.day == day && has_amount).then_some((other, credit.invoices)));
                 }
             }
         }
-        debits
+        let is_same = |other: &(String, Vec<String>)| {
+            take_similar_row(&mut vec![other.clone()], &number, &invoices) == Similarity::Same
+        };
+        let action = match others.into_iter().find(is_same) {
+            Some((other, _)) => {
+                matched.insert(other);
+                Action::Skip("a file of another format has a debit of its day and amount")
+            }
+            None => Action::Report(CreditOrigin::OwnDebit, "the debtor has paid it".into()),
+        };
+        self.apply_action(row, number, action);
     }
 
     /// Plans the `rows` of one file whose numbers have the same prefix. Returns the numbers of those that are new to
     /// the log, and no longer only pending.
-    fn plan_group(
-        &mut self,
-        rows: &[Row],
-        file_prefixes: &BTreeSet<&str>,
-        absent_counts: &mut BTreeMap<String, usize>,
-    ) -> Vec<String> {
+    fn plan_group(&mut self, rows: &[Row], absent_counts: &mut BTreeMap<String, usize>) -> Vec<String> {
         let (prefix, id) = (&rows[0].prefix, self.account.view.id);
         let list_numbers = |kind| BTreeSet::from_iter(self.account.list_row_numbers(kind, prefix));
         let recording_kind =
@@ -611,9 +641,6 @@ impl AccountPlanner<'_, '_> {
             let kinds = [recording_kind, DocumentKind::PendingCredit];
             let document = kinds.into_iter().find_map(|kind| self.account.find_own_document(kind, number));
             others.push((number.clone(), document.map_or(Vec::new(), |document| document.get_named_invoices().into())));
-        }
-        if rows[0].role == Role::OwnDebit && numbers.iter().any(|number| !decided.contains(number)) {
-            others.extend(self.list_redated_debits(&rows[0], file_prefixes));
         }
         let mut new_numbers = Vec::new();
         for (row, number) in rows.iter().zip(numbers) {
@@ -652,8 +679,7 @@ impl AccountPlanner<'_, '_> {
         let day = Some(self.get_item(row).transaction.booking_date);
         let is_archived = day <= self.options.archived_days.get(&self.account.view.id).copied();
         let (origin, doubt) = match &row.role {
-            Role::OwnDebit if has_similar => return Action::Skip("an earlier file has a debit of its day and amount"),
-            Role::OwnDebit => return Action::Report(CreditOrigin::OwnDebit, "the debtor has paid it".into()),
+            Role::OwnDebit => unreachable!("plan_debit takes the own debits"),
             Role::Credit => (CreditOrigin::UnclearCredit, None),
             Role::UnclearCredit(cause) => (CreditOrigin::UnclearCredit, Some(cause.clone())),
             Role::UnclearDebit(cause) => (CreditOrigin::UnclearDebit, Some(cause.clone())),

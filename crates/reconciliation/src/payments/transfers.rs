@@ -15,6 +15,7 @@ use utoipa::ToSchema;
 use super::classification::{FOREIGN_CAUSE, SHARED_CAUSE};
 use super::numbers::{get_transfer_id, split_number};
 use super::pieces::is_piece;
+use super::statement::MAX_TRANSFER_DAYS;
 use super::unassigned::LATER_INVOICE_CAUSE;
 use super::{Account, AccountView, LogReader, PaymentError};
 
@@ -325,6 +326,20 @@ impl Account<'_> {
                 visit(&document.number, credit, credit.origin.is_question());
             }
         }
+    }
+
+    /// Returns the dismissal of the own debit that the row of the question `transfer` has also been reported as.
+    pub fn dismiss_own_debit(&mut self, transfer: &Transfer) -> Option<Document> {
+        let (mut found, day) = (None, transfer.credit.day.add_days(MAX_TRANSFER_DAYS));
+        self.visit_transfers(|other| {
+            // Each text is cut behind its own cause.
+            let has_text =
+                other.reference.starts_with(&transfer.reference) || transfer.reference.starts_with(&other.reference);
+            let is_same =
+                (other.credit.origin, other.credit.day, other.amount) == (CreditOrigin::OwnDebit, day, transfer.amount);
+            found = found.take().or((is_same && has_text).then(|| other.build_dismissal()));
+        });
+        found
     }
 
     /// Returns the transfer with `number`, if it awaits the owner's decision and comes from a bank statement.

@@ -66,7 +66,10 @@ pub(super) fn parse_camt(text: &str, own_name: &str) -> Result<BankStatement, Im
         let sequence_number = sequence_number.and_then(|text| text.parse().ok());
         let balance_currency = get_element(report, "Bal/Amt").ok().and_then(|amount| amount.attribute("Ccy"));
         let account = (account, account_currency.or(balance_currency.map(String::from)));
-        statement.periods.extend(period.map(|period| Period { account, sequence_number, ..period }));
+        statement.periods.extend(period.map(|period| {
+            let has_stated_start = period.has_stated_start && layout == BankLayout::Camt053;
+            Period { account, sequence_number, has_stated_start, ..period }
+        }));
     }
     Ok(statement)
 }
@@ -267,6 +270,9 @@ fn set_charge(transaction: &mut BankTransaction, parents: &[Node]) -> Result<(),
         stated_charge = stated_charge.max(sum_charges(*parent, transaction)?);
     }
     transaction.charge = charge;
+    if transaction.amount < Amount::ZERO {
+        transaction.debit_charge = stated_charge;
+    }
     if charge - stated_charge > MAX_IMPLIED_CHARGE.max(Amount(transaction.amount.0 / 20)) {
         transaction.ambiguity = Some(format!("its details exceed its amount by {charge}, which no charge explains"));
     }

@@ -60,7 +60,7 @@ pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankS
         table.read_title_rows().find_map(|row| find_heading_currency(&row.join_cells(), &options.own_name));
     let mut pending_heading = table.read_title_rows().fold(None, |heading, row| update_pending_heading(heading, &row));
     let (mut rows, words, mut are_dated) = (table.read_rows().peekable(), &VOCABULARY.words, Vec::new());
-    let (mut balance_cells, mut has_bare_charge) = (Vec::new(), false);
+    let (mut balance_cells, mut pending_rows, mut has_bare_charge) = (Vec::new(), Vec::new(), false);
     while let Some(row) = rows.next().transpose()? {
         let mut statuses = cells.list_texts(&row, &[Field::Status, Field::ValueDate, Field::BookingDate, Field::Kind]);
         let pending_status = statuses.find(|text| words.pending.contains(text));
@@ -111,11 +111,16 @@ pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankS
             transaction.charge = Amount::ZERO;
         }
         transaction.other_names = name_columns.iter().map(|column| row.get_text(*column).into()).collect();
-        statement.add_transaction(transaction, pending_status)?;
-        are_dated.resize(statement.items.len(), cells.is_transaction(&row));
         let [balance, charge] =
             [Field::Balance, Field::Charge].map(|field| cells.read_amount(&row, field).ok().flatten());
-        balance_cells.resize(statement.items.len(), BalanceCells { balance, charge: charge.unwrap_or_default().abs() });
+        let row_cells = BalanceCells { balance, charge: charge.unwrap_or_default().abs() };
+        match pending_status {
+            Some(_) => pending_rows
+                .push((BankTransaction { booking_date: transaction.value_date, ..transaction.clone() }, row_cells)),
+            None => balance_cells.push(row_cells),
+        }
+        statement.add_transaction(transaction, pending_status)?;
+        are_dated.resize(statement.items.len(), cells.is_transaction(&row));
     }
     mark_itemized_credits(&mut statement.items, &are_dated);
     // A footer gives its currency to the rows above it.
@@ -124,7 +129,7 @@ pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankS
     statement.set_default_account(&find_title_account(&table).unwrap_or_default());
     // A row with only a charge changes the balance, and is no item.
     if cells.has_field(Field::Balance) && !has_bare_charge {
-        check_running_balance(&mut statement, &balance_cells);
+        check_running_balance(&mut statement, &balance_cells, &pending_rows);
     }
     Ok(statement)
 }
@@ -232,6 +237,8 @@ fn read_transaction(
     let booking_date = cells.read_date(row, Field::BookingDate).ok().flatten().unwrap_or(value_date);
     if amount > Amount::ZERO {
         transaction.charge = cells.read_amount(row, Field::Charge)?.unwrap_or_default().abs();
+    } else {
+        transaction.debit_charge = cells.read_amount(row, Field::Charge).ok().flatten().unwrap_or_default().abs();
     }
     Ok(BankTransaction { value_date, booking_date, ..transaction })
 }

@@ -22,21 +22,17 @@ const MIN_TRUNCATED_LENGTH: usize = 14;
 /// The most words of a peer's name that are looked for in a text.
 const MAX_NAME_WORD_COUNT: usize = 8;
 /// The words that a bank puts directly before a name, beside the labels of transfers and numbers.
-const PARTY_LABELS: [&str; 13] = [
-    "from",
-    "to",
-    "by",
-    "credit",
-    "debit",
-    "deposit",
-    "sepa",
-    "bacs",
-    "ach",
-    "fpi",
-    "fpo",
-    "gutschrift",
-    "lastschrift",
+#[rustfmt::skip]
+const PARTY_LABELS: [&str; 18] = [
+    "from", "to", "by", "credit", "debit", "deposit", "order", "sepa", "bacs", "bgc", "giro", "ach", "fpi", "fpo", "chaps",
+    "gutschrift", "lastschrift", "dauerauftrag",
 ];
+/// The words for a street that follow its name, as a word or as its end, and those that precede it.
+const STREET_SUFFIXES: [&str; 15] = [
+    "str", "strasse", "weg", "platz", "gasse", "allee", "street", "st", "road", "rd", "lane", "avenue", "straat",
+    "laan", "gatan",
+];
+const STREET_PREFIXES: [&str; 6] = ["rue", "via", "calle", "avenida", "ul", "postfach"];
 
 /// The trustlines whose peer may be the other party of a transaction.
 #[derive(Default)]
@@ -45,12 +41,14 @@ pub struct Payer {
     pub links: Vec<LinkId>,
     /// The name is only like those of the peers, or only contains one.
     pub is_approximate: bool,
+    /// The name or the text contains the whole name of a peer, which has several words beside its legal form.
+    pub has_whole_name: bool,
 }
 
 impl Payer {
     /// Returns the party that is certainly the peer of `link`.
     pub fn from_link(link: LinkId) -> Self {
-        Self { links: vec![link], is_approximate: false }
+        Self { links: vec![link], ..Self::default() }
     }
 
     /// Returns the trustline of the peer that the other party certainly is.
@@ -124,13 +122,14 @@ impl PayerIndex {
     pub fn find_payer(&self, transaction: &BankTransaction) -> Payer {
         let BankTransaction { counterparty, other_names, reference, .. } = transaction;
         let names = Vec::from_iter([counterparty].into_iter().chain(other_names).filter(|name| !name.is_empty()));
-        let mut links = BTreeSet::new();
+        let (mut links, mut has_whole_name) = (BTreeSet::new(), false);
         for (index, name) in names.iter().enumerate() {
             let payer = self.find_party(name, true);
             // A peer may pay on behalf of the firm that an earlier name states.
             if !payer.is_approximate && links.is_empty() && (index == 0 || transaction.is_anonymous()) {
                 return payer;
             }
+            has_whole_name |= index == 0 && payer.has_whole_name;
             links.extend(payer.links);
         }
         if counterparty.is_empty() {
@@ -140,12 +139,12 @@ impl PayerIndex {
             }
             links.extend(payer.links);
         }
-        Payer { links: links.into_iter().collect(), is_approximate: true }
+        Payer { links: links.into_iter().collect(), is_approximate: true, has_whole_name }
     }
 
     /// Returns the peers that `text` names. If it `is_name`, only an address may follow the name of a certain party.
     fn find_party(&self, text: &str, is_name: bool) -> Payer {
-        let build_payer = |links: BTreeSet<_>, is_approximate| Payer { links: Vec::from_iter(links), is_approximate };
+        let build_payer = |links: BTreeSet<_>| Payer { links: Vec::from_iter(links), ..Payer::default() };
         // A bank may join the lines of a name and an address.
         let mut spaced_text = String::new();
         for (index, character) in text.char_indices() {
@@ -159,24 +158,31 @@ impl PayerIndex {
             let transliterated = names.iter().map(|name| self.transliterated_names.find_links(name, &[]));
             let mut matches = [self.exact_names.find_links(text, &[])].into_iter().chain(transliterated);
             if let Some(links) = matches.find(|links| !links.is_empty()) {
-                return build_payer(links, false);
+                return build_payer(links);
             }
             other_links = names.iter().flat_map(|name| self.find_approximate_links(name)).collect();
         }
-        for spelling in transliterate_name(&spaced_text) {
-            self.find_contained_names(&split_words(&spelling), is_name, [&mut exact_links, &mut other_links]);
+        let mut has_whole_name = false;
+        for words in transliterate_name(&spaced_text).iter().map(|spelling| split_words(spelling)) {
+            has_whole_name |= self.find_contained_names(&words, is_name, [&mut exact_links, &mut other_links]);
         }
-        if exact_links.is_empty() { build_payer(other_links, true) } else { build_payer(exact_links, false) }
+        match exact_links.is_empty() {
+            true => Payer { is_approximate: true, has_whole_name, ..build_payer(other_links) },
+            false => build_payer(exact_links),
+        }
     }
 
     /// Adds the peers whose names `words` contain. A name is exact if it has several words and a delimiter at both ends, so
     /// `Weber GmbH` is exact in `Weber GmbH Hauptstr. 1`, but not in `Anna Weber` or `Weber Catering AG`.
+    /// A bank puts its own codes before a name, so in a text one of several words needs a delimiter only at its end. Returns
+    /// whether `words` contain such a name.
     fn find_contained_names(
         &self,
         words: &[Word],
         is_name: bool,
         [exact_links, other_links]: [&mut BTreeSet<LinkId>; 2],
-    ) {
+    ) -> bool {
+        let mut has_whole_name = false;
         for start in 0..words.len() {
             let (mut key, mut longest_links) = (String::new(), BTreeSet::new());
             for (index, word) in words.iter().enumerate().skip(start).take(MAX_NAME_WORD_COUNT) {
@@ -184,17 +190,22 @@ impl PayerIndex {
                 let Some(links) = self.base_names.get(&key) else { continue };
                 other_links.extend(links);
                 let end = index + 1 + words[index + 1..].iter().take_while(|word| word.is_legal_form()).count();
-                let has_start =
-                    start == 0 || !is_name && (words[start].follows_separator || words[start - 1].is_delimiter());
-                let has_end =
-                    end > index + 1 || words.get(end).is_none_or(|next| next.follows_separator || next.is_delimiter());
-                if has_start && has_end && (end - start > 1 || words.len() == 1) {
+                has_whole_name |= index > start;
+                let has_start = start == 0
+                    || (start == 1 && words[0].keyword == "the")
+                    || !is_name && (index > start || words[start].follows_separator || words[start - 1].is_delimiter());
+                let has_street = is_name && starts_with_street(&words[end..]);
+                let has_end = end > index + 1
+                    || has_street
+                    || words.get(end).is_none_or(|next| next.follows_separator || next.is_delimiter());
+                if has_start && has_end && (end - start > 1 || words.len() == 1 || has_street) {
                     let name = Vec::from_iter(words[start..end].iter().map(|word| &*word.keyword)).join(" ");
                     longest_links = &self.transliterated_names.find_links(&name, &[]) & links;
                 }
             }
             exact_links.extend(longest_links);
         }
+        has_whole_name
     }
 
     /// Returns the trustlines whose peer's name has the words of `name` in another order, or starts with it.
@@ -207,6 +218,15 @@ impl PayerIndex {
             self.approximate_names.get(&sort_words(name)).into_iter().chain(longer_names.map(|(_, links)| links));
         matches.flatten().copied().collect()
     }
+}
+
+/// Returns whether `words` start with a street, as in `Hauptstr. 12`, `High Street 12` or `Rue Haute 12`.
+fn starts_with_street(words: &[Word]) -> bool {
+    let [first, second, ..] = words else { return false };
+    let is_compound = |suffix: &&str| suffix.len() > 2 && first.keyword.ends_with(suffix);
+    (STREET_SUFFIXES.iter().any(is_compound) && second.keyword.starts_with(char::is_numeric))
+        || STREET_SUFFIXES.contains(&&*second.keyword)
+        || STREET_PREFIXES.contains(&&*first.keyword)
 }
 
 /// Splits `text` at white space, hyphens and separators.

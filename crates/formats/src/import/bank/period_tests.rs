@@ -52,7 +52,19 @@ fn finds_a_missing_statement_or_entry() {
     let first = build_day(4, [0, 10, 10], 1);
     assert_eq!(find_gap_day(&[&build_day(7, [10, 5, 15], 2), &first]), None);
     assert_eq!(find_gap_day(&[&first, &build_day(7, [20, 5, 25], 2)]), Some(5));
-    assert_eq!(find_gap_day(&[&first, &build_day(7, [10, 5, 15], 3)]), Some(5));
+    assert_eq!(find_gap_day(&[&first, &build_day(7, [10, 5, 15], 3)]), None);
+    let remove_balances = |file: String| file.replace("<Amt Ccy=\"EUR\">10<", "<Amt Ccy=\"EUR\">?<");
+    for (number, expected) in [(2, None), (3, Some(5)), (27_001, None)] {
+        assert_eq!(find_gap_day(&[&first, &remove_balances(build_day(7, [10, 5, 15], number))]), expected);
+    }
+    let notifications = [4, 7].map(|day| {
+        let period = format!(
+            "<FrToDt><FrDtTm>2027-01-0{day}T00:00:00</FrDtTm><ToDtTm>2027-01-0{day}T23:00:00</ToDtTm></FrToDt>"
+        );
+        let file = build_camt("A", [day, day], [0, 5, 5], &period).replace("Bal>", "Other>");
+        file.replace("CstmrStmt>", "CstmrDbtCdtNtfctn>").replace("Stmt>", "Ntfctn>")
+    });
+    assert_eq!(find_gap_day(&[&first, &notifications[0], &notifications[1], &build_day(7, [10, 5, 15], 2)]), None);
     assert_eq!(find_gap_day(&[&first, &build_day(7, [10, 5, 45], 2)]), Some(7));
     let other_account = build_camt("B", [6, 8], [70, 5, 75], "");
     assert_eq!(find_gap_day(&[&first, &other_account]), None);
@@ -79,6 +91,12 @@ fn finds_a_discontinuity_of_a_running_balance() {
     ] {
         assert_eq!(find_gap_day(&[&format_file(rows)]), expected, "{rows}");
     }
+    let pending =
+        "Date,Memo,Amount,Balance,Status\n2027-01-04,A,100,100,Booked\n2027-01-05,B,-20,80,Pending\n2027-01-06,C,200,";
+    assert_eq!(
+        ["280", "300", "780"].map(|balance| find_gap_day(&[&format!("{pending}{balance},Booked")])),
+        [None, None, Some(4)]
+    );
     let [first, next, later] =
         ["4,-80,920 / 5,-10,910", "6,7,917 / 7,-1,916", "8,-20,1390 / 9,-1,1389"].map(format_file);
     assert_eq!([&next, &later].map(|second| find_gap_day(&[&first, second])), [None, Some(5)]);

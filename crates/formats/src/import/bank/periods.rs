@@ -8,6 +8,9 @@ use sinbrook_protocol::Amount;
 
 use super::statement::BankStatement;
 
+/// The weekdays between two periods are counted up to this number.
+const MAX_MISSING_DAYS: usize = 366;
+
 /// Days that may lack rows.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Gap {
@@ -36,7 +39,7 @@ pub(super) struct Period {
     pub first_day: Date,
     pub page: Option<Page>,
     pub last_day: Date,
-    /// The file states `first_day`, which is otherwise that of its first row.
+    /// It is a statement that states `first_day`. A report or a notification may exist only for the days with rows.
     pub has_stated_start: bool,
     pub has_stated_end: bool,
     pub sequence_number: Option<u64>,
@@ -73,20 +76,21 @@ impl Period {
         let is_weekday = |day: Date| !matches!(day.weekday(), Weekday::Saturday | Weekday::Sunday);
         let balances = previous.closing_balance.zip(self.opening_balance);
         let numbers = previous.sequence_number.zip(self.sequence_number);
-        // Many banks issue no statement for a day without rows.
+        let weekday_count =
+            first_day.series(1.day()).take_while(|day| *day < self.first_day).filter(|day| is_weekday(*day));
+        let weekday_count = weekday_count.take(MAX_MISSING_DAYS).count() as u64;
+        // Many banks issue no statement for a day without rows, and some number theirs by the year or the date.
         let cause = match (balances, numbers) {
             _ if self.first_day <= previous.last_day => return None,
             (Some((closing, opening)), _) if closing != opening => {
                 format!("opens with the balance {opening}, but the one before it closes with {closing}")
             }
-            (_, Some((first, second))) if second > first.saturating_add(1) => {
+            (None, Some((first, second)))
+                if (1..=weekday_count).contains(&second.saturating_sub(first).saturating_sub(1)) =>
+            {
                 format!("has the sequence number {second}, but the one before it has {first}")
             }
-            (None, None)
-                if previous.has_stated_end
-                    && self.has_stated_start
-                    && first_day.series(1.day()).take_while(|day| *day < self.first_day).any(is_weekday) =>
-            {
+            (None, None) if previous.has_stated_end && self.has_stated_start && weekday_count > 0 => {
                 format!("leaves a gap after the one that ends on {}", previous.last_day)
             }
             _ => return None,

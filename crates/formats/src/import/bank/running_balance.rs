@@ -20,8 +20,12 @@ pub(super) struct BalanceCells {
 
 type Step<'a> = (&'a BankTransaction, BalanceCells);
 
-/// Adds the periods and the gaps that `cells`, one for each of its items, show of `statement`.
-pub(super) fn check_running_balance(statement: &mut BankStatement, cells: &[BalanceCells]) {
+/// Adds the periods and the gaps that `cells`, one for each of its items, show of `statement`. Its balances may include `pending_rows`.
+pub(super) fn check_running_balance(
+    statement: &mut BankStatement,
+    cells: &[BalanceCells],
+    pending_rows: &[(BankTransaction, BalanceCells)],
+) {
     let group_steps = |has_other_account: bool| {
         let mut groups = BTreeMap::<_, Vec<Step>>::new();
         for (item, cells) in statement.items.iter().zip(cells) {
@@ -36,7 +40,16 @@ pub(super) fn check_running_balance(statement: &mut BankStatement, cells: &[Bala
         let Some((first_day, last_day)) = days.clone().min().zip(days.max()) else { continue };
         let (account, (opening_balance, closing_balance)) = ((account.clone(), currency.clone()), ends.unzip());
         periods.push(Period { account, first_day, last_day, opening_balance, closing_balance, ..Period::default() });
-        gaps.extend(list_day_gaps(&steps));
+        let mut own_gaps = list_day_gaps(&steps);
+        if !own_gaps.is_empty() && !pending_rows.is_empty() {
+            let is_own = |(row, _): &&(BankTransaction, _)| row.account.is_none() || row.account == steps[0].0.account;
+            let pending_steps = pending_rows.iter().filter(is_own).map(|(row, cells)| (row, *cells));
+            let other_gaps = list_day_gaps(&Vec::from_iter(steps.iter().copied().chain(pending_steps)));
+            own_gaps.retain(|gap| {
+                other_gaps.iter().any(|other| other.first_day <= gap.last_day && gap.first_day <= other.last_day)
+            });
+        }
+        gaps.extend(own_gaps);
     }
     // A column of accounts that may be either party's is this firm's if each has its own balance.
     let is_continuous = |steps: &Vec<Step>| steps.len() > 1 && list_day_gaps(steps).is_empty();

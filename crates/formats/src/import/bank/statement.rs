@@ -66,6 +66,9 @@ pub struct BankTransaction {
     pub is_reversal: bool,
     /// Why the file does not prove its amount or its direction.
     pub ambiguity: Option<String>,
+    /// The charge that the file states for a debit, which `amount` may include.
+    #[serde(skip)]
+    pub debit_charge: Amount,
     /// It may be the sum of transfers with several parties, whose names and texts it then has.
     #[serde(skip)]
     pub is_batch: bool,

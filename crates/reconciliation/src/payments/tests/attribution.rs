@@ -15,6 +15,9 @@ fn books_a_credit_only_for_an_exact_name() {
         ("only in the text", "import 6 2: 6,,750,Weber Catering AG order 5512", "1000/250 50/50 ?750"),
         ("two names", "import 6 2: 6,,40,Weber and Baeckerei Mueller share", "1000/960 50/10 ?40 ?40"),
         ("with an address", "import 6 2: 6,WEBER GMBH HAUPTSTR. 1,750,Flour", "250/250 50/50"),
+        ("12405: with a street", "import 6 2: 6,BAECKEREI MUELLER HAUPTSTR. 12,20,Flour / 6,WEBER HIGH STREET 1,750,Flour", "250/250 30/30"),
+        ("after a code or an article", "import 6 2: 6,,20,XYZ BAECKEREI MUELLER / 6,THE BAECKEREI MUELLER,10,Flour", "1000/1000 20/20"),
+        ("another firm with a street", "import 6 2: 6,Baeckerei Mueller Cafe Hauptstr. 12,20,Flour", "1000/1000 50/30 ?20"),
         ("joined to an address", "import 6 2: 6,Bäckerei MüllerWeber Strasse 1,50,Flour", "1000/1000"),
         ("a field of the text", "import 6 2: 6,,750,/NAME/Weber GmbH/REMI/Flour", "250/250 50/50"),
         ("after a label", "import 6 2: 6,,750,Transfer from Weber GmbH flour", "250/250 50/50"),
@@ -31,6 +34,8 @@ fn writes_no_debit_to_the_log_of_a_similar_name() {
         ("only in the text", "import: 6,,-3120,Salary Anna Weber", "-4000/-4000 50/50"),
         ("namesake of a customer", "import: 6,Mueller Baeckerei,-3120,Salary", "-4000/-4000 50/50"),
         ("with its invoice", "import: 6,,-3000,GIRO WEBER INVOICE 1001", "-4000/-1000 50/50"),
+        ("12405: the exact sum", "import: 6,Weber Hannover,-4000,Order of 1001", "-4000/0 50/50"),
+        ("a whole name and its bill", "bill 10417 30 @2; import: 6,Baeckerei Mueller Hannover,-20,Part of 10417", "-4000/-4000 20/40"),
         ("exact", "import: 6,,-3000,Payment to Weber GmbH", "-4000/-1000 50/50"),
     ]);
 }
@@ -73,6 +78,9 @@ fn skips_a_debit_only_if_an_announcement_has_its_money() {
         ("sent twice", "import: 8,Corner Bakery,-400,T-77 / 9,Corner Bakery,-400,T-77", "-1400/-600"),
         ("overlapping files", "import: 9,Corner Bakery,-400,T-77 + 9,Corner Bakery,-400,T-77", "-1400/-1000"),
         ("after its confirmation", "peer-confirm T-77 400; import: 9,Corner Bakery,-400,T-77", "-1000/-1000"),
+        ("12410: a cheque", "peer-confirm T-77 400; today 25; import: Date,Name,Amount,Text\n2027-01-18,Corner Bakery,-400,T-77", "-1000/-1000"),
+        ("the next instalment", "peer-confirm T-77 400; today 25; import: Date,Name,Amount,Text\n2027-01-18,Corner Bakery,-400,T-77 M-2", "-1000/-600"),
+        ("with a charge", "import: Date,Name,Amount,Fee,Text\n2027-01-09,Corner Bakery,-405,5,T-77", "-1400/-1000"),
         ("10424: copied later", "peer-confirm T-77 400; today 25; import: Date,Name,Amount,Text\n2027-01-22,Corner Bakery,-400,T-77", "-1000/-600"),
     ]);
     assert_scenarios("invoice INV-1 1000; pay P 1000 INV-1", &[
@@ -157,20 +165,27 @@ fn asks_about_a_row_that_a_payment_by_hand_may_have() {
 #[rustfmt::skip]
 fn reports_each_debit_to_a_supplier_once() {
     let dated = "Booking date,Value date,Name,Amount,Text\n2027-01-09,2027-01-08,Corner Bakery,-400,Bill M-1";
+    let other = "Booking date,Name,Amount,Memo\n2027-01-09,";
     let batch = "Date,Name,Text,Detail,Amount\n2027-01-09,Corner Bakery,Transfers,,-3520\n,,M-2,100.00,\n,,Salary,3420.00,";
     assert_scenarios("bill M-1 1000; bill M-2 100", &[
-        ("12105: two formats", "import: 9,Corner Bakery,-400,M-1; import: 9,CORNER BAKERY LTD,-400,Bill M-1", "-1100/-700"),
+        ("12105: two formats", "import: 9,Corner Bakery,-400,M-1; import: Booking date,Name,Amount,Memo\n2027-01-09,CORNER BAKERY LTD,-400,Bill M-1", "-1100/-700"),
         ("another value date", &format!("import: 9,Corner Bakery,-400,M-1; import: {dated}; import: {dated}"), "-1100/-700"),
         ("two transfers", "import: 9,Corner Bakery,-400,M-1; import: 9,Corner Bakery,-400,M-1 / 9,Corner Bakery,-400,M-1 rest", "-1100/-300"),
         ("two days", "import: 8,Corner Bakery,-400,M-1; import: 9,Corner Bakery,-400,M-1", "-1100/-300"),
         ("12116: batch", &format!("import: {batch}"), "-1100/-1000"),
-        ("first with the name", "import: 9,Corner Bakery,-400,M-1; import: 9,Factor plc,-400,M-1; import: 9,Factor plc,-400,M-1", "-1100/-700"),
-        ("first without the name", "import: 9,Factor plc,-400,M-1; import: 9,Corner Bakery,-400,M-1", "-1100/-700"),
+        ("first with the name", &format!("import: 9,Corner Bakery,-400,M-1; import: {other}Factor plc,-400,M-1; import: {other}Factor plc,-400,M-1"), "-1100/-700"),
+        ("first without the name", &format!("import: 9,Factor plc,-400,M-1; import: {other}Corner Bakery,-400,M-1"), "-1100/-700"),
+        ("12404: another amount", &format!("import: 9,,-400,Transfer M-1; import: {other},-600,Transfer M-1"), "-1100/-100"),
+        ("12412: two debits in two formats", &format!("import: 9,Corner Bakery,-100,M-1 / 9,Corner Bakery,-50,M-1; import: {other},-100,M-1\n2027-01-09,,-50,M-1"), "-1100/-950"),
+        ("12419: one format", "import: 9,Corner Bakery,-200,Part A; import: 9,Corner Bakery,-200,Part B", "-1100/-700"),
         ("12120: word for a return", "import: 9,Corner Bakery,-400,M-1 abzgl. Storno 5", "-1100/-700"),
         ("word for a refund", "import: 9,Corner Bakery,-400,Flour less refund; dismiss", "-1100/-700"),
     ]);
     assert_scenarios("invoice A-1 50", &[
+        ("12417: number of both firms", "bill A-1 1000; import: 9,Corner Bakery,-40,Returned payment A-1; dismiss", "-950/-950"),
+        ("no number", "import: 9,Corner Bakery,-400,Zuviel gezahlt; dismiss; bill M-1 1000", "-950/-950"),
         ("12110: before its bill", "import: 9,Corner Bakery,-400,M-1; dismiss; bill M-1 1000", "-950/-550"),
+        ("12406: recorded as a refund", "import: 9,Corner Bakery,-400,M-1; returned; bill M-1 1000", "-550/-950"),
         ("a refund", "import: 9,Corner Bakery,-400,Refund; dismiss; bill M-1 1000", "-950/-950"),
     ]);
 }

@@ -281,7 +281,11 @@ impl Mill {
                 let transfer = self.list_transfers().into_iter().find(is_selected).ok_or("no transfer is open")?;
                 let documents = match command {
                     "record" => return self.type_payment(index, json!({"number": "R", "transfer": transfer.id, "amount": amounts.first(), "decision": decision})),
-                    "returned" => transfer.build_return(amounts.first().map(|amount| parse_amount(amount))).unwrap(),
+                    "returned" => {
+                        let dismissal = self.list_views()[index].read(self, |account| account.dismiss_own_debit(&transfer)).unwrap();
+                        let documents = transfer.build_return(amounts.first().map(|amount| parse_amount(amount))).unwrap();
+                        documents.into_iter().chain(dismissal).collect()
+                    }
                     _ => vec![transfer.build_dismissal()],
                 };
                 return documents.into_iter().try_for_each(|document| self.issue_document(index, OWN_SIDE, document));
