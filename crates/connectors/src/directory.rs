@@ -30,6 +30,8 @@ const BOOKED_DIRECTORY: &str = "booked";
 const RECORD_DIRECTORY: &str = ".sinbrook";
 /// In that directory: the day on which the node saw the last move into `booked`, if the file system has not dated it.
 const BOOKED_DAY_FILE: &str = "booked-day";
+/// In that directory: the modification time of `booked` when the last file of set-offs was written, until its move.
+const OLD_TIME_FILE: &str = "booked-time";
 /// In that directory: it exists once payables were exported, which each later day then needs.
 const PAYABLES_MARKER_FILE: &str = "has-payables";
 /// Set-offs wait for an export at most this many days, which covers a weekly schedule.
@@ -151,15 +153,15 @@ impl DirectorySettings {
         let booked_at = read_modification_time(&self.path.join(BOOKED_DIRECTORY))?;
         let mut booked_day = Offset::UTC.to_datetime(Timestamp::try_from(booked_at).unwrap_or(Timestamp::MAX)).date();
         let records = self.path.join(RECORD_DIRECTORY);
-        let names = list_names(&records)?;
-        if names.iter().any(|name| name == BOOKED_DAY_FILE) {
-            booked_day = booked_day.max(serde_json::from_str(&read_text_file(&records.join(BOOKED_DAY_FILE))?)?);
+        let (time_path, day_path) = (records.join(OLD_TIME_FILE), records.join(BOOKED_DAY_FILE));
+        if time_path.exists() {
+            if booked_at <= serde_json::from_str(&read_text_file(&time_path)?)? {
+                write_private_file(&records, BOOKED_DAY_FILE, &serde_json::to_string(&today)?)?;
+            }
+            fs::remove_file(&time_path).map_err(attach_path(&time_path))?;
         }
-        // A file of set-offs is written after the day in its name.
-        let booked_names = names.iter().filter(|name| name.ends_with(".booked"));
-        if booked_names.filter_map(|name| name.get(..10)?.parse::<Date>().ok()).any(|day| day >= booked_day) {
-            write_private_file(&records, BOOKED_DAY_FILE, &serde_json::to_string(&today)?)?;
-            booked_day = booked_day.max(today);
+        if day_path.exists() {
+            booked_day = booked_day.max(serde_json::from_str(&read_text_file(&day_path)?)?);
         }
         Ok((booked_at, booked_day))
     }
@@ -218,7 +220,7 @@ impl DirectorySettings {
             }
         }
         let posted_through = subtract_days(last_day.min(request.today), request.posting_delay_days);
-        Ok(OpenItems::Complete { files, posted_through, warning: None })
+        Ok(OpenItems::Complete { files, posted_through, warnings: Vec::new() })
     }
 }
 
@@ -249,6 +251,8 @@ impl Connector for DirectorySettings {
         let Some(last_day) = bookings.iter().map(|booking| booking.date).max() else { return Ok(false) };
         let lines = serde_json::to_string(&Vec::from_iter(bookings.iter().flat_map(|booking| &booking.lines)))?;
         let (name, records) = (format!("{last_day}-{}.csv", hash_text(&lines)), self.path.join(RECORD_DIRECTORY));
+        let booked_at = read_modification_time(&self.path.join(BOOKED_DIRECTORY))?;
+        write_private_file(&records, OLD_TIME_FILE, &serde_json::to_string(&booked_at)?)?;
         // Other users read this file, so it is not private.
         let path = records.join(&name);
         let write_file =

@@ -99,8 +99,8 @@ pub enum OpenItems {
         files: Vec<ParsedFile>,
         /// They have all payments and credit notes up to this day.
         posted_through: Date,
-        /// Why that day is not later, if the owner has to act.
-        warning: Option<String>,
+        /// What the owner has to do in the books.
+        warnings: Vec<String>,
     },
     /// They are uncertain until what this sentence says has happened.
     Waiting(String),
@@ -216,6 +216,12 @@ fn create_statement_files() -> [ParsedFile; 2] {
 fn split_description(description: &str) -> Option<(&str, &str)> {
     let (reference, number) = description.split_once(' ').unwrap_or((description, ""));
     parse_reference(reference).map(|_| (reference, number))
+}
+
+/// Returns the warning for a booked `line` that the program cannot apply to its open invoice.
+fn describe_unapplied_line(line: &BookingLine) -> String {
+    let BookingLine { reference, document_number, .. } = line;
+    format!("the set-off {reference} is booked on account, and {document_number:?} is still open; apply it by hand")
 }
 
 /// Returns the day `day_count` days before `date`.

@@ -101,8 +101,8 @@ class Exchange:
         self.network.wait_until_synced()
         return Decimal(self.mill.get_trustline(self.bakery)["balance"]), status["error"] or status["waiting_for"] or ""
 
-    def set_off_bill(self) -> None:
-        self.bakery.run_command("invoice", "Mill", "B-1", "300")
+    def set_off_bill(self, number: str = "B-1") -> None:
+        self.bakery.run_command("invoice", "Mill", number, "300")
         wait_until("the bill is set off", lambda: not self.bakery.list_open_amounts(self.mill, "receivable"))
 
     def count_pending_files(self) -> int:
@@ -120,7 +120,7 @@ def exchange(network: Network, tmp_path: Path) -> Exchange:
     set_time(exchange.directory / "booked", network.today, 12)
     network.advance_day()
     exchange.export_rows("receivables", "M-1,1000", "C-1,-100")
-    assert exchange.run_connector() == (900, "")
+    assert exchange.run_connector() == (Decimal(900), "")
     return exchange
 
 
@@ -132,12 +132,12 @@ def test_imports_a_shortened_export_only_after_a_second_one(exchange: Exchange, 
     assert balance == 900 and "may be cut off" in message
     exchange.network.advance_day()
     exchange.export_rows("receivables", *rows)
-    assert exchange.run_connector() == (1000 * len(rows), "")
+    assert exchange.run_connector() == (Decimal(1000 * len(rows)), "")
 
 
 def test_needs_payables_although_the_exporter_deletes_old_files(exchange: Exchange) -> None:
     exchange.export_rows("payables")
-    assert exchange.run_connector() == (900, "")
+    assert exchange.run_connector() == (Decimal(900), "")
     exchange.network.advance_day()
     for path in exchange.directory.glob("*.csv"):
         path.unlink()
@@ -145,7 +145,7 @@ def test_needs_payables_although_the_exporter_deletes_old_files(exchange: Exchan
     balance, message = exchange.run_connector()
     assert balance == 900 and "both receivables and payables" in message
     exchange.export_rows("payables")
-    assert exchange.run_connector() == (700, "")
+    assert exchange.run_connector() == (Decimal(700), "")
 
 
 @pytest.mark.parametrize("rows", [["M-1,unreadable", "C-1,-100"], ["M-1,1000", "M-1,5", "C-1,-100"]])
@@ -189,3 +189,23 @@ def test_removal_needs_confirmation_if_unreadable_books_may_have_a_set_off(excha
         exchange.mill.run_command("connector", "remove")
     exchange.mill.run_command("connector", "remove", "--yes")
     assert exchange.mill.call("GET", "/v1/connector")["program"] is None
+
+
+def test_dates_each_move_itself_if_the_file_system_does_not(exchange: Exchange) -> None:
+    network, booked = exchange.network, exchange.directory / "booked"
+    exchange.set_off_bill()
+    for open_amount in [1000, 700]:
+        network.advance_day()
+        exchange.export_rows("receivables", f"M-1,{open_amount}", "C-1,-100")
+        balance, message = exchange.run_connector()
+        assert message.startswith("Book set-offs/")
+        if open_amount == 1000:
+            # The second file is named after a day before the first move.
+            exchange.set_off_bill("B-2")
+            balance -= 300
+            network.advance_day()
+        (path,) = (exchange.directory / "set-offs").iterdir()
+        path.rename(booked / path.name)
+        set_time(booked, network.first_day, 12)
+        new_balance, message = exchange.run_connector()
+        assert new_balance == balance and "No finished export" in message

@@ -59,6 +59,10 @@ def test_three_firms_trade_clear_and_pay_for_a_month(network: Network, tmp_path:
         for (node, customer), iban in zip(ring, IBANS, strict=True):
             network.open_trustline(node, customer)
             node.run_command("bank-details", "--iban", iban)
+        proxy = stack.enter_context(Proxy(("127.0.2.1", 0), ProxyHandler))
+        proxy.target, urls[0] = urls[0], f"http://127.0.2.1:{proxy.server_port}/firm"
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        stack.callback(proxy.shutdown)
         list(pool.map(connect_tryton, nodes, urls))
         network.wait_until_synced()
         for node in nodes:
@@ -95,7 +99,15 @@ def test_three_firms_trade_clear_and_pay_for_a_month(network: Network, tmp_path:
                 list(pool.map(lambda firm: firm.post_transfer("Market", Decimal(5), network.today), books.values()))
             if weekday == 4:
                 paid += sum(map(pay_suppliers, nodes))
-            if weekday < 5:
+            if network.today == network.first_day + timedelta(days=10):
+                bakery.run_command("connector", "remove")
+                connect_tryton(bakery, urls[1], "--exports-are-booked")
+            if network.today == network.first_day + timedelta(days=17):
+                # The mill's server answers nothing from the creation of a draft until the next day.
+                proxy.inspect = lambda _: any(move["state"] == "draft" for move in books["Mill"].list_set_offs())
+                assert mill.run_connector()["error"]
+                proxy.inspect = lambda _: False
+            elif weekday < 5:
                 list(pool.map(expect_success, nodes))
             if weekday == 1:
                 wait_until(

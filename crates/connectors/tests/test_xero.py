@@ -444,7 +444,7 @@ def test_imports_an_overpayment_that_quotes_a_set_off(pair: Pair) -> None:
     books.create_overpayment({**request, "BankAccount": {"AccountID": "bank"}, "LineItems": [item]})["IsReconciled"] = (
         True
     )
-    assert (pair.mill.run_connector()["error"], pair.get_balance()) == (None, 650)
+    assert (pair.mill.run_connector()["error"], pair.get_balance()) == (None, Decimal(650))
 
 
 def test_allocates_to_a_late_bill_of_an_archived_contact_under_another_spelling(pair: Pair) -> None:
@@ -490,3 +490,30 @@ def test_attests_the_earliest_day_of_all_bank_accounts(pair: Pair) -> None:
     books.add_record("BankTransactions", Date=network.today - timedelta(days=2), **fee)
     status = pair.mill.run_connector()
     assert (status["posted_through"], status["warnings"]) == (str(network.today - timedelta(days=3)), [])
+
+
+def test_names_a_set_off_whose_bill_is_entered_at_another_contact(pair: Pair) -> None:
+    pair.set_off_bill("B-1", "300", is_entered=False)
+    assert pair.mill.run_connector()["warnings"] == []
+    pair.add_document("ACCPAY", "B-1", 300, "Bakery:Shop")
+    assert '"B-1" is still open' in pair.mill.run_connector()["warnings"][0]
+
+
+def test_books_a_month_with_a_removal_and_an_outage(pair: Pair) -> None:
+    pair.add_document("ACCREC", "M-9", 100, "Market")
+    for index in range(30):
+        pair.xero.books.record_transfer("ACCREC", "M-9", 1, pair.network.today)
+        pair.set_off_bill(f"B-{index}", f"10.{index:02}")
+        if index == 8:
+            pair.mill.run_command("connector", "remove")
+        elif index == 10:
+            assert pair.connect("--exports-are-booked") == ""
+        elif index == 20:
+            assert pair.run_with_hook("PUT Payments", lambda: True)
+            pair.xero.before_request = lambda *_: True
+        elif index == 21:
+            assert pair.mill.run_connector()["error"]
+            pair.xero.before_request = lambda *_: False
+        elif index != 9:
+            pair.check_books()
+    assert pair.get_balance() == Decimal("695.65")

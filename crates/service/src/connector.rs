@@ -370,7 +370,7 @@ impl Service {
                 }
                 OpenItems::Unreadable(error) => Err(ServiceError::invalid(error)),
                 OpenItems::Complete { .. } if has_gap => Ok(false),
-                OpenItems::Complete { files, posted_through, warning } => {
+                OpenItems::Complete { files, posted_through, warnings } => {
                     let options = ImportOptions {
                         complete: true,
                         posted_through: Some(posted_through),
@@ -379,8 +379,9 @@ impl Service {
                         booked_sequences: Some(sequences),
                         ..ImportOptions::default()
                     };
-                    self.import_statement(files, options).await.map(|warnings| {
-                        file.status.warnings = warning.into_iter().chain(warnings).collect();
+                    self.import_statement(files, options).await.map(|import_warnings| {
+                        file.status.warnings =
+                            warnings.into_iter().chain(import_warnings).take(MAX_WARNING_COUNT).collect();
                         (file.status.posted_through, file.request.collected_customers) = (Some(posted_through), None);
                         true
                     })
@@ -433,7 +434,6 @@ impl Service {
                 return Err(ServiceError::invalid(format!("the statement of {name:?} is refused: {}", error.message)));
             }
         }
-        warnings.truncate(MAX_WARNING_COUNT);
         Ok(warnings)
     }
 

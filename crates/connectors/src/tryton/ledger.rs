@@ -273,6 +273,16 @@ impl Ledger {
         (groups, free_lines.into_values().collect())
     }
 
+    /// Returns the lines of set-offs that Tryton cannot link to their open invoice: they have another party or account, or
+    /// would overpay it.
+    pub fn list_unapplied_lines(&self) -> Vec<BookingLine> {
+        let (groups, free_lines) = self.group_open_lines();
+        let has_open_invoice = |line: &BookingLine| {
+            self.find_invoices(line).any(|index| sum_balances(&groups[index]).0.signum() == line.amount.0.signum())
+        };
+        free_lines.into_iter().filter_map(|line| self.convert_line(line)).filter(has_open_invoice).collect()
+    }
+
     /// Returns the receivables and the payables.
     pub fn build_statement(&self) -> Vec<ParsedFile> {
         let mut files = create_statement_files();

@@ -22,7 +22,7 @@ use self::session::{Session, encode_date};
 use crate::matches::Matches;
 use crate::{
     Books, CLOSED_INVOICE_DAYS, Connector, ConnectorError, Matcher, OpenItems, OutboundPolicy, ReadRequest, Result,
-    read_until_stable, subtract_days,
+    describe_unapplied_line, read_until_stable, subtract_days,
 };
 
 /// How to reach a Tryton server. It has no `Debug`, so that no log can have the password.
@@ -246,7 +246,9 @@ impl Connector for Tryton {
         let ledger = self.ledger.insert(ledger.match_documents(&request.matcher)?);
         let booked_lines =
             ledger.lines.values().filter(|line| line.is_posted()).filter_map(|line| ledger.convert_line(line));
-        let open_items = OpenItems::Complete { files: ledger.build_statement(), posted_through, warning };
+        let warnings =
+            warning.into_iter().chain(ledger.list_unapplied_lines().iter().map(describe_unapplied_line)).collect();
+        let open_items = OpenItems::Complete { files: ledger.build_statement(), posted_through, warnings };
         Ok(Books { open_items, booked_lines: booked_lines.collect() })
     }
 

@@ -127,6 +127,16 @@ impl Ledger {
         allocations
     }
 
+    /// Returns the open overpayments of set-offs whose invoice is open at another contact, to which Xero allocates nothing.
+    pub fn list_unapplied_lines(&self) -> impl Iterator<Item = BookingLine> {
+        self.overpayments.iter().filter(|item| item.is_open()).filter_map(|overpayment| {
+            let line = overpayment.convert_to_line()?;
+            let index = *self.find_invoices(&line.reference, line.direction, &line.document_number).first()?;
+            (self.invoices[index].is_open() && self.invoices[index].contact.id != overpayment.contact.id)
+                .then_some(line)
+        })
+    }
+
     /// Returns the receivables and the payables, as they are after [`Self::list_allocations`].
     pub fn build_statement(&self) -> Vec<ParsedFile> {
         let mut allocated = HashMap::<&str, Amount>::new();

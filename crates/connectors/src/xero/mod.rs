@@ -36,7 +36,7 @@ use crate::matches::Matches;
 use crate::posted_day::{BankEvidence, EVIDENCE_DAYS};
 use crate::{
     Books, CLOSED_INVOICE_DAYS, Connector, ConnectorError, Matcher, OpenItems, OutboundPolicy, ReadRequest, Result,
-    read_until_stable, subtract_days,
+    describe_unapplied_line, read_until_stable, subtract_days,
 };
 
 /// A write starts at most this long after its reading has started. Xero keeps a key for 6 minutes, so an earlier request
@@ -316,7 +316,11 @@ impl Connector for Xero {
         let (posted_through, warning) = evidence.select_posted_day(request);
         self.first_dates = (request.first_booking_date, subtract_days(posted_through, CLOSED_INVOICE_DAYS));
         let (ledger, _) = self.read_stable_ledger(&request.matcher)?;
-        let open_items = OpenItems::Complete { files: ledger.build_statement(), posted_through, warning };
+        let warnings = warning
+            .into_iter()
+            .chain(ledger.list_unapplied_lines().map(|line| describe_unapplied_line(&line)))
+            .collect();
+        let open_items = OpenItems::Complete { files: ledger.build_statement(), posted_through, warnings };
         let books = Books { open_items, booked_lines: ledger.list_booked_lines().map(|(_, line)| line).collect() };
         self.known_ids = ledger.list_booked_lines().map(|(id, _)| id.clone()).collect();
         self.ledger = Some(ledger);

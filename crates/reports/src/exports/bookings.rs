@@ -43,10 +43,8 @@ impl BookingLine {
 pub struct Booking {
     /// Its trustline.
     pub trustline_id: TrustlineId,
-    /// The name under which the peer has opened that.
+    /// The peer's label, for messages.
     pub peer_name: String,
-    /// The peer's code in the books.
-    pub account_code: Option<String>,
     /// The day of the notice.
     pub date: civil::Date,
     /// At least one, all with the same reference.
@@ -146,9 +144,8 @@ impl SetOffExports {
                         is_complete = false;
                         if row.date < get_first_provisional_date(now) {
                             self.check_assumed_payments(trustline)?;
-                            let peer_name = snapshot.read_first_peer_name(ledger, trustline.link)?;
-                            let (trustline_id, account_code) = (trustline.id, trustline.account_code.clone());
-                            plan.bookings.push(Booking { trustline_id, peer_name, account_code, date, lines });
+                            let peer_name = trustline.get_peer_label().to_string();
+                            plan.bookings.push(Booking { trustline_id: trustline.id, peer_name, date, lines });
                             plan.export.parts.push((row.date, row));
                         }
                     }
