@@ -48,7 +48,7 @@ async fn get_connector(State(service): ServiceState) -> Json<ConnectorStatus> {
 
 /// Connect the accounting program
 ///
-/// It makes `books` the source, and runs the connector now and every 15 minutes.
+/// It makes `books` the source, and runs the connector now and every 15 minutes, or every hour with Xero.
 #[utoipa::path(put, path = "/v1/connector", tag = "books", request_body = ConnectorRequest, responses(
     (status = 200, body = ConnectorStatus),
     (status = 422, description = "The program cannot be read, and nothing is changed", body = ErrorBody)))]

@@ -119,7 +119,7 @@ function renderStatus({ program, last_run_at, last_success_at, posted_through, e
           "Payments recorded up to": posted_through,
           Waiting: waiting_for,
         })
-      : createNote("A connector imports your open items and books your set-offs every 15 minutes."),
+      : createNote("A connector imports your open items and books your set-offs at least every hour."),
     error && createErrorMessage(formatSentence(error)),
     ...status.warnings.map((warning) => createNote(formatSentence(warning))),
     createBox(
