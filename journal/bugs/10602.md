@@ -6,4 +6,4 @@
 - **Cause:** The connector read no field of `account_payment`.
 - **Fix:** A direct debit, a block, a payment order that is not booked, and a customer's mandate exclude the invoice. Mandates are readable only in the group Payment.
 - **Cost:** Not measured.
-- **Test:** `review/tryton_direct_debit`.
+- **Test:** `review/tryton_direct_debit`, `review/tryton_payment_module`.
