@@ -4,6 +4,6 @@
 - **Found by:** a tester, which is a model, at 3634e900.
 - **Symptom:** The balance was 800 for 500.
 - **Cause:** Invoices were posted at their totals, and credit notes at their open amounts.
-- **Fix:** A credit note is booked at its total. One from before the opening counts only as far as the posted invoices show it.
+- **Fix:** The applied part is booked too, as far as the rows show it ([12401](12401.md)).
 - **Cost:** None.
 - **Test:** `books/partly_applied_credit_note_booked_in_part` in checks/finds, and its scenario in crates/reconciliation/src/import/tests/scenarios.txt.

@@ -8,8 +8,6 @@ from books_support import Circle, compare_results
 def run_scenario(options):
     with Circle(["Mill", "Bakery"], [("Mill", "Bakery")], options.base_port) as circle:
         mill, bakery = circle.firms
-        # The part payment is an early one, which would end the window.
-        bakery.call_api("PUT", f"/v1/trustlines/{bakery.get_trustline_id(mill)}/set-off", {"payment_run": True})
         mill.import_complete_export([(bakery, "INV-101", -12, 30, 1000, 600)], -1)
         import_debit = lambda: bakery.import_bank_rows([(-9, "Mill", "INV-101", -400)])
         if options.control:

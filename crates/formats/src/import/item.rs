@@ -120,6 +120,12 @@ pub struct ImportItem {
     /// The amount before payments and credits, if the file has it.
     #[serde(skip)]
     pub total: Option<Amount>,
+    /// The day of its last payment, if the file has it.
+    #[serde(skip)]
+    pub paid_date: Option<Date>,
+    /// Its status says that its rest is credited or written off, so a part may be paid.
+    #[serde(skip)]
+    pub is_written_off: bool,
     /// The file keeps `amount` up to date with payments and credits.
     #[serde(skip)]
     pub has_open_amount: bool,

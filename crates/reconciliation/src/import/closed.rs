@@ -4,11 +4,10 @@
 
 use std::collections::{HashMap, HashSet};
 
-use jiff::ToSpan;
 use jiff::civil::Date;
 use sinbrook_formats::calendar::{to_civil_date, to_protocol_date};
 use sinbrook_formats::import::item::Closure;
-use sinbrook_formats::import::{FileSide, ImportItem, ItemKind};
+use sinbrook_formats::import::{FileSide, ImportItem};
 use sinbrook_formats::numbers::{get_number_key, hash_text};
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{CreditOrigin, Document, DocumentBody, DocumentKind, PendingCredit, Source};
@@ -20,11 +19,6 @@ use super::lists::AccountRows;
 use super::report::{RowEffect, RowResult};
 use super::saved::SavedDocument;
 use crate::payments::CAP_PREFIX;
-
-/// Starts the number of the note that has the last day of a typed account's history.
-const OPENING_PREFIX: &str = "opening ";
-/// The terms of an invoice without a due date.
-const DEFAULT_TERM_DAYS: i32 = 30;
 
 /// Starts the number of the note that a correction has named an invoice before that was posted.
 const CORRECTION_PREFIX: &str = "corrected ";
@@ -65,6 +59,10 @@ pub(super) struct BookedCredits {
     named_amounts: HashMap<String, Amount>,
     /// By sequence number: what no void row has used yet of each credit note that names no invoice.
     unnamed_notes: Vec<(u64, Amount)>,
+    /// The invoices that a credit note names.
+    credited_invoices: HashSet<String>,
+    /// What each credit has beyond the totals of the saved invoices that it names.
+    pub unnamed_amounts: Vec<Amount>,
 }
 
 impl BookedCredits {
@@ -76,8 +74,14 @@ impl BookedCredits {
                 let (amount, invoices) =
                     (record.document.get_amount().unwrap_or_default(), record.document.get_named_invoices());
                 invoices.iter().for_each(|number| *credits.named_amounts.entry(number.clone()).or_default() += amount);
-                if kind == DocumentKind::CreditNote && invoices.is_empty() {
-                    credits.unnamed_notes.push((sequence, amount));
+                let totals = invoices.iter().filter_map(|number| {
+                    draft.find_document(side, DocumentKind::Invoice, number)?.document.get_amount()
+                });
+                let excess = amount - Amount::sum_capped(totals);
+                credits.unnamed_amounts.extend((excess > Amount::ZERO).then_some(excess));
+                if kind == DocumentKind::CreditNote {
+                    credits.unnamed_notes.extend(invoices.is_empty().then_some((sequence, amount)));
+                    credits.credited_invoices.extend(invoices.iter().cloned());
                 }
             }
         }
@@ -85,41 +89,12 @@ impl BookedCredits {
     }
 }
 
-/// Returns whether the file has deducted money from `item` that only another document shows.
-fn is_settled(item: &ImportItem) -> bool {
-    item.is_paid() || (item.kind == ItemKind::CreditNote && item.total > Some(item.amount))
-}
-
-/// Returns the last day of a typed account's history, and whether a note has it. The invoices that were closed by then
-/// and their credits are no part of the opening balance.
-pub(super) fn find_opening_day(draft: &mut AccountDraft, rows: &[Row]) -> Option<(Date, bool)> {
-    let last_date = rows.iter().filter(|row| is_settled(row.item)).filter_map(|row| row.item.issue_date).max()?;
-    let side = draft.account.side;
-    let summary = draft.state.get_account(side);
-    let exported_day = summary.statements[side].map(|header| to_civil_date(header.posted_through));
-    let notes = draft.list_prefixed_numbers(side, DocumentKind::Limit, OPENING_PREFIX);
-    if let Some(day) = notes.first().and_then(|(number, _)| number[OPENING_PREFIX.len()..].parse().ok()) {
-        return exported_day.max(Some(day)).map(|day| (day, true));
-    }
-    let numbers = draft.list_numbers(side, DocumentKind::Invoice);
-    let records = numbers.iter().filter_map(|(number, _)| draft.find_document(side, DocumentKind::Invoice, number));
-    let mut first_day = None;
-    let opening_invoices = records
-        .map(SavedDocument::from)
-        .take_while(|saved| *first_day.get_or_insert(saved.booking_date) == saved.booking_date);
-    let latest_date = opening_invoices.map(|saved| saved.issue_date.unwrap_or(saved.booking_date)).max();
-    let day = latest_date.and_then(|date| date.yesterday().ok()).or(summary.posted_through.map(to_civil_date));
-    let day = exported_day.max(day).unwrap_or(last_date);
-    // The note precedes the first invoice, from which a repeat would derive another day.
-    if latest_date.is_none() {
-        add_opening_note(draft, day);
-    }
-    Some((day, latest_date.is_none()))
-}
-
-fn add_opening_note(draft: &mut AccountDraft, day: Date) {
-    draft
-        .require_document(Document { number: format!("{OPENING_PREFIX}{day}"), body: DocumentBody::Amend(Vec::new()) });
+/// Returns whether the owner has decided the pending credit `number`, or the question that a posted day has made of it.
+pub(super) fn is_decided(draft: &mut AccountDraft, number: &str) -> bool {
+    [number.to_owned(), format!("unbooked {}", hash_text(number))].iter().any(|number| {
+        let kinds = [DocumentKind::Dismissal, DocumentKind::Invoice, DocumentKind::Payment];
+        kinds.into_iter().any(|kind| draft.find_document(draft.account.side, kind, number).is_some())
+    })
 }
 
 impl AccountRows<'_> {
@@ -171,43 +146,18 @@ impl AccountRows<'_> {
         caps.contains(&format!("{CAP_PREFIX}{hash} {open}")) && !rows.questioned_hashes.contains(&hash)
     }
 
-    /// Returns whether the source books all money from the date of the new `item` on.
-    pub fn is_after_opening(&mut self, draft: &mut AccountDraft, item: &ImportItem) -> bool {
-        let first_day = match (self.source, &mut self.opening_day) {
-            (Source::Bank, _) => self.planner.context.firm.bank_from,
-            (Source::Typed, Some((day, is_saved))) => {
-                if !std::mem::replace(is_saved, true) {
-                    add_opening_note(draft, *day);
-                }
-                day.tomorrow().ok()
-            }
-            _ => None,
-        };
-        first_day.is_some() && item.issue_date >= first_day
-    }
-
-    /// Returns whether the source may book the money that has closed the new invoice `item`, so that the trustline needs it.
-    pub fn has_booked_money(&mut self, draft: &mut AccountDraft, item: &ImportItem) -> bool {
-        if self.side == FileSide::Payables || !item.is_paid() || item.total <= Some(Amount::ZERO) {
-            return false;
-        }
-        // An earlier invoice is mostly paid when it is due. An opening export has shown whether it was open.
-        let (side, bank_from) = (draft.account.side, self.planner.context.firm.bank_from);
-        let exported_day =
-            draft.state.get_account(side).statements[side].map(|last| to_civil_date(last.posted_through));
-        let due_date = item.due_date.or(item.issue_date.map(|date| date.saturating_add(DEFAULT_TERM_DAYS.days())));
-        let is_due_later = self.source == Source::Bank && bank_from.is_some() && due_date >= bank_from;
-        (is_due_later && item.issue_date > exported_day) || self.is_after_opening(draft, item)
+    pub fn load_credits(&mut self, draft: &mut AccountDraft) -> &mut BookedCredits {
+        self.booked_credits.get_or_insert_with(|| BookedCredits::read(draft))
     }
 
     /// Returns what the credits that name `saved` leave of it, and its remainder, if other entries have lowered it further.
-    fn find_unnamed_reduction(&mut self, draft: &mut AccountDraft, saved: &SavedDocument) -> Option<[Amount; 2]> {
+    pub fn find_unnamed_reduction(&mut self, draft: &mut AccountDraft, saved: &SavedDocument) -> Option<[Amount; 2]> {
         let invoice = draft.find_open_invoice(draft.account.side, &saved.number);
         let remainder = invoice.map(|invoice| invoice.remainder).unwrap_or_default();
         if self.source == Source::Books || self.side == FileSide::Payables || remainder >= saved.amount {
             return None;
         }
-        let credits = self.booked_credits.get_or_insert_with(|| BookedCredits::read(draft));
+        let credits = self.load_credits(draft);
         let rest = saved.amount - credits.named_amounts.get(&saved.number).copied().unwrap_or_default();
         (rest > remainder).then_some([rest, remainder])
     }
@@ -217,22 +167,31 @@ impl AccountRows<'_> {
     pub fn hold_void_invoice(
         &mut self,
         draft: &mut AccountDraft,
+        item: &ImportItem,
         saved: &SavedDocument,
         reason: &str,
     ) -> Option<RowResult> {
         let [mut amount, remainder] = self.find_unnamed_reduction(draft, saved)?;
+        let number = format!("void {}", hash_text(&saved.number));
+        // The credit note of a write-off says how much of the invoice was not paid.
+        let is_credited = self.referenced_keys.contains(&get_number_key(&item.number))
+            || self.load_credits(draft).credited_invoices.contains(&saved.number);
+        if (item.is_written_off && is_credited) || is_decided(draft, &number) {
+            return None;
+        }
         for (_, rest) in self.booked_credits.as_mut()?.unnamed_notes.iter_mut().filter(|note| note.0 > saved.sequence) {
             let part = amount.min(*rest);
             (amount, *rest) = (amount - part, *rest - part);
         }
         (amount > remainder).then(|| {
-            let number = format!("void {}", hash_text(&saved.number));
+            self.reductions.add_amount(&saved.number, amount);
             let credit = (CreditOrigin::CreditNote, amount, self.get_first_open_day(draft));
             if draft.find_document(draft.account.side, DocumentKind::PendingCredit, &number).is_none() {
                 self.add_pending_credit(draft, number, credit, vec![saved.number.clone()]);
             }
             RowResult::from(RowEffect::Held).with_message(format!(
-                "{reason}, but other money has paid it, so {amount} is kept out of set-offs; book its credit note"
+                "{reason}, but other money has paid it, so {amount} is kept out of set-offs; book its credit note, \
+                 or dismiss that among the transfers if the money was for this invoice"
             ))
         })
     }
@@ -276,8 +235,7 @@ impl AccountRows<'_> {
         let (day, text) = (to_protocol_date(self.planner.today), Some(cause.into()));
         let body = DocumentBody::PendingCredit(PendingCredit { amount, day, invoices, origin, text });
         draft.require_document(Document { number: number.clone(), body });
-        let deciding_kinds = [DocumentKind::Dismissal, DocumentKind::Invoice, DocumentKind::Payment];
-        deciding_kinds.into_iter().all(|kind| draft.find_document(draft.account.side, kind, &number).is_none())
+        !is_decided(draft, &number)
     }
 
     /// Returns today, or tomorrow if today is posted, so that the source covers no pending credit of that day.

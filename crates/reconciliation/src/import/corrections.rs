@@ -43,9 +43,14 @@ impl Planner<'_> {
         }
         let (invoice, is_changed) = (saved.number.clone(), (total, issue_date, due_date) != old);
         let (issue_date, due_date) = (to_protocol_date(issue_date), due_date.map(to_protocol_date));
-        let body = DocumentBody::Correction { invoice, total, issue_date, due_date };
-        // It would wait for the peer's upgrade and pause all set-offs. The first import after that upgrade plans it.
-        if is_changed && body.get_ledger_version() <= draft.account.ledger_version {
+        if is_changed {
+            self.add_correction(draft, DocumentBody::Correction { invoice, total, issue_date, due_date });
+        }
+    }
+
+    /// Plans the correction `body`, unless it would wait for the peer's upgrade and pause all set-offs.
+    pub(super) fn add_correction(&self, draft: &mut AccountDraft, body: DocumentBody) {
+        if body.get_ledger_version() <= draft.account.ledger_version {
             let number = self.format_unique_number(&format!("correction {}", draft.state.head.entry_count));
             draft.require_document(Document { number, body });
         }

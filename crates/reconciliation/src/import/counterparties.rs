@@ -15,6 +15,8 @@ use super::{Planner, Row};
 
 /// The most commas that the name of a contact has.
 const MAX_COMMA_COUNT: usize = 8;
+/// The suffixes in parentheses that name no other firm, as a town may.
+const VENDOR_ROLES: [&str; 2] = ["vendor", "supplier"];
 
 pub(super) type LinkResult = Result<LinkId, Arc<RowError>>;
 
@@ -33,7 +35,8 @@ impl Planner<'_> {
         let find_link = |((name, aliases), indexes): ((&String, &[String]), Vec<usize>)| {
             let is_odoo = rows[indexes[0]].file.layout == Layout::Odoo;
             // An export of set-offs gives a suffix to the vendor that is a customer too.
-            let vendor = name.strip_suffix(')').and_then(|text| text.rsplit_once(" (")).map(|(vendor, _)| vendor);
+            let parts = name.strip_suffix(')').and_then(|text| text.rsplit_once(" ("));
+            let vendor = parts.filter(|(_, role)| VENDOR_ROLES.contains(&&*fold_case(role))).map(|(vendor, _)| vendor);
             let vendor = vendor.filter(|_| rows[indexes[0]].side == FileSide::Payables);
             let link = self.counterparties.find_customer_link(name, aliases).or_else(|error| {
                 let contact_link = self.find_contact_link(name).filter(|_| is_odoo);

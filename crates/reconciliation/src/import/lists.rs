@@ -14,18 +14,22 @@ use sinbrook_protocol::ledger::{
 };
 use sinbrook_reports::notices::format_notice_number;
 
-use super::closed::{BookedCredits, ClosedRows, find_opening_day};
+use super::applied::{Reductions, format_pending_number};
+use super::closed::{BookedCredits, ClosedRows, is_decided};
 use super::credit_parts::{add_credit_note, sum_credit_parts};
 use super::draft::AccountDraft;
 use super::exclusions::{ExclusionCounts, START_PREFIX, describe_exclusion};
-use super::identity::{DocumentMatch, NumberIndex};
+use super::identity::{DocumentMatch, NumberIndex, get_last_part};
 use super::moved::MovedInvoices;
+use super::opening::Opening;
 use super::report::{ImportPlan, RowEffect, RowResult, SkipReason};
 use super::saved::SavedDocument;
 use super::{Planner, Row, convert_result};
 use crate::payments::CAP_PREFIX;
 
 const MANUAL_REMEDY: &str = "issue it by hand if it lowers the debt";
+/// Two credit notes of one number and total are one if their dates differ by at most this many days.
+const MAX_DATE_DIFFERENCE_DAYS: i32 = 3;
 
 /// Plans the rows of one account.
 pub(super) struct AccountRows<'a> {
@@ -37,7 +41,9 @@ pub(super) struct AccountRows<'a> {
     pub numbers: NumberIndex<'a>,
     moved_invoices: &'a MovedInvoices,
     /// The saved numbers of the invoices that have a row.
-    listed_numbers: HashSet<String>,
+    pub listed_numbers: HashSet<String>,
+    /// The number keys of the invoices that the rows of credit notes name.
+    pub referenced_keys: HashSet<String>,
     notes: Option<LegacyNotes>,
     /// By invoice: what the set-offs that the files have, and all, have paid of it.
     set_offs: Option<BTreeMap<u64, [Amount; 2]>>,
@@ -45,10 +51,9 @@ pub(super) struct AccountRows<'a> {
     receipt_counts: HashMap<String, usize>,
     pub exclusion_counts: Option<ExclusionCounts>,
     pub booked_credits: Option<BookedCredits>,
-    /// The result of [`find_opening_day`].
-    pub opening_day: Option<(Date, bool)>,
-    /// What the rows show as paid or credited beyond the trustline, and no credit note has explained yet.
-    unbooked_amount: Amount,
+    /// Present for the receivables of a typed account.
+    pub opening: Option<Opening>,
+    pub reductions: Reductions,
     /// By total: the number keys of the void invoices that the trustline lacks, and no credit note has reversed yet.
     void_invoices: HashMap<Amount, Vec<String>>,
     pub closed_rows: ClosedRows,
@@ -93,7 +98,7 @@ impl<'a> AccountRows<'a> {
         let (creditor, source) = (draft.get_creditor(side), draft.state.get_account(draft.account.side).source);
         let numbers = NumberIndex::new(planner, creditor, rows);
         let (listed_numbers, notes, set_offs, receipt_counts) = Default::default();
-        let (exclusion_counts, booked_credits, opening_day, unbooked_amount, void_invoices) = Default::default();
+        let (exclusion_counts, booked_credits, opening, reductions, void_invoices) = Default::default();
         Self {
             planner,
             side,
@@ -107,8 +112,9 @@ impl<'a> AccountRows<'a> {
             receipt_counts,
             exclusion_counts,
             booked_credits,
-            opening_day,
-            unbooked_amount,
+            opening,
+            reductions,
+            referenced_keys: HashSet::new(),
             void_invoices,
             closed_rows: ClosedRows::default(),
         }
@@ -117,7 +123,8 @@ impl<'a> AccountRows<'a> {
     /// Plans `rows`: first the receipts, then the invoices, and last the credit notes, which may name them.
     ///
     /// A typed account may confirm a new invoice at once, so the most restrictive of its rows posts it. Otherwise an
-    /// export precedes an e-invoice, because it shows later payments.
+    /// export precedes an e-invoice, because it shows later payments. A paid invoice takes only the limit that the open
+    /// ones leave.
     pub fn plan_rows(&mut self, draft: &mut AccountDraft, rows: &[Row], plan: &mut ImportPlan) {
         for (saved, item) in
             self.moved_invoices.list_old_copies(draft.account.link).filter(|_| self.side == FileSide::Receivables)
@@ -127,11 +134,18 @@ impl<'a> AccountRows<'a> {
             plan.add_unlisted_invoice(draft, saved, message);
         }
         let (mut rows, notice_prefix) = (rows.to_vec(), format_notice_number(draft.account.id, ""));
+        let get_ending = |item: &ImportItem| get_last_part(&get_number_key(&item.number)).to_owned();
+        let open_items =
+            rows.iter().map(|row| row.item).filter(|item| item.kind == ItemKind::Invoice && !item.is_paid());
+        let open_endings: HashSet<_> = open_items.map(get_ending).collect();
+        self.referenced_keys =
+            rows.iter().flat_map(|row| row.item.list_references()).map(|text| get_number_key(text)).collect();
         rows.sort_by_cached_key(|row @ Row { item, .. }| {
             let is_invoice = item.kind == ItemKind::Invoice && row.result_index.is_some();
             let rank = match item.status {
                 _ if !is_invoice => 0,
                 ItemStatus::Closed(Closure::Corrected, _) => 0,
+                ItemStatus::Closed(Closure::Paid, _) if !open_endings.contains(&get_ending(item)) => 5,
                 ItemStatus::Closed(..) if !row.is_e_invoice() => 1,
                 _ if !self.list_exclusions(draft, item).is_empty() => 2,
                 _ if item.get_total() > item.amount && !row.is_e_invoice() => 3,
@@ -140,8 +154,8 @@ impl<'a> AccountRows<'a> {
             (row.result_index.is_some(), item.kind == ItemKind::CreditNote, rank, row.is_e_invoice())
         });
         let guard_number = self.plan_credit_guard(draft, &rows);
-        if (self.source, self.side) == (Source::Typed, FileSide::Receivables) {
-            self.opening_day = find_opening_day(draft, &rows);
+        if (self.source, self.side) == (Source::Typed, FileSide::Receivables) && !rows.is_empty() {
+            self.opening = self.planner.find_opening(draft, &rows);
         }
         for row in &rows {
             let progress = draft.get_progress();
@@ -207,8 +221,13 @@ impl<'a> AccountRows<'a> {
         };
         let statement_day = self.planner.attestation.as_ref().filter(|_| self.planner.is_statement(self.side));
         let is_covered = statement_day.zip(item.issue_date).is_some_and(|(day, date)| date <= day.posted_through);
+        let has_booked_money = self.has_booked_money(draft, item);
         match &item.status {
-            ItemStatus::Closed(closure, reason) if !self.has_booked_money(draft, item) => {
+            ItemStatus::Closed(closure, reason) if has_booked_money.is_none() => {
+                self.add_closed_row(draft, row, *closure, reason);
+                RowError::new("unclear", self.describe_unknown_payment()).into()
+            }
+            ItemStatus::Closed(closure, reason) if has_booked_money == Some(false) => {
                 if *closure == Closure::Void && item.get_total() > Amount::ZERO {
                     self.void_invoices.entry(item.get_total()).or_default().push(get_number_key(&item.number));
                 }
@@ -247,8 +266,10 @@ impl<'a> AccountRows<'a> {
         number: String,
         is_listed: bool,
     ) -> RowResult {
-        // A source books, and the debtor reports, also the money that the file has deducted.
-        let amount = if self.source == Source::Books && item.may_overlap { item.amount } else { item.get_total() };
+        // Only a statement is known to cover the money that the file has deducted, so otherwise a source may book it.
+        let total = if self.source == Source::Books && item.may_overlap { item.amount } else { item.get_total() };
+        let amount = if is_listed { item.amount } else { total };
+        self.save_opening(draft);
         let overlap = (item.may_overlap && self.source != Source::Books).then(|| {
             let cause = if item.total.is_some() { Exclusion::Prepaid } else { Exclusion::Cumulative };
             (cause, "an earlier invoice may have a part of its total".into())
@@ -264,10 +285,12 @@ impl<'a> AccountRows<'a> {
         let statement_day = self.planner.attestation.as_ref().filter(|_| is_listed).map(|days| days.posted_through);
         let open_amount = if item.is_overpaid { Amount::ZERO } else { item.amount };
         let open = (open_amount < amount && !is_listed).then_some(open_amount);
+        let issue_date = to_protocol_date(item.issue_date.or(statement_day).unwrap_or(self.planner.today));
+        let due_date = item.due_date.map(to_protocol_date);
         let body = DocumentBody::ImportedInvoice {
             amount,
-            issue_date: to_protocol_date(item.issue_date.or(statement_day).unwrap_or(self.planner.today)),
-            due_date: item.due_date.map(to_protocol_date),
+            issue_date,
+            due_date,
             is_listed,
             open: if is_corrected && self.source == Source::Books { Some(Amount::ZERO) } else { open },
             exclusion,
@@ -277,7 +300,12 @@ impl<'a> AccountRows<'a> {
             return convert_result(result);
         }
         self.numbers.add_number(ItemKind::Invoice, &number);
-        self.unbooked_amount += amount - open_amount;
+        self.reductions.add_amount(&number, amount - open_amount);
+        // The debtor may report the deducted money. A correction records the total without raising the debt.
+        if total > amount {
+            let body = DocumentBody::Correction { invoice: number.clone(), total, issue_date, due_date };
+            self.planner.add_correction(draft, body);
+        }
         let is_late = self.source == Source::Bank
             && draft
                 .find_open_invoice(self.creditor, &number)
@@ -352,7 +380,7 @@ impl<'a> AccountRows<'a> {
     fn plan_known_invoice(&mut self, draft: &mut AccountDraft, row: &Row, saved: &SavedDocument) -> RowResult {
         let (item, invoice) = (row.item, draft.find_open_invoice(self.creditor, &saved.number));
         if let ItemStatus::Closed(closure @ (Closure::Void | Closure::Corrected), reason) = &item.status
-            && let Some(result) = self.hold_void_invoice(draft, saved, reason)
+            && let Some(result) = self.hold_void_invoice(draft, item, saved, reason)
         {
             if *closure == Closure::Corrected {
                 self.replace_invoice(draft, saved);
@@ -363,8 +391,10 @@ impl<'a> AccountRows<'a> {
             (self.plan_exclusion(draft, row, saved), self.find_unpayable_cause(draft, item));
         let open =
             if item.status == ItemStatus::Open && unpayable_cause.is_none() { item.amount } else { Amount::ZERO };
-        self.unbooked_amount +=
-            invoice.as_ref().map_or(Amount::ZERO, |invoice| invoice.remainder - open).max(Amount::ZERO);
+        self.reductions.add_amount(&saved.number, invoice.as_ref().map_or(Amount::ZERO, |item| item.remainder - open));
+        if self.opening.is_some() && Amount::ZERO < open && open < saved.amount {
+            self.reductions.has_hidden_reduction |= self.find_unnamed_reduction(draft, saved).is_some();
+        }
         // An old disk may show less open than the log.
         let stated_amount = match (&invoice, draft.account.has_caught_up) {
             (_, false) => saved.amount,
@@ -522,7 +552,14 @@ impl<'a> AccountRows<'a> {
             // Only a complete export has a credit note that is not booked.
             let day = item.issue_date.filter(|_| self.source == Source::Books).unwrap_or(self.planner.today);
             let day = if self.source == Source::Books { day } else { self.get_first_open_day(draft) };
-            let number = format!("credit note {}", get_number_key(&item.number));
+            let number = format_pending_number(item);
+            let earlier = draft.find_document(self.creditor, DocumentKind::PendingCredit, &number);
+            if self.source != Source::Books
+                && earlier.is_some_and(|record| record.document.get_amount() == Some(total))
+                && is_decided(draft, &number)
+            {
+                return SkipReason::Decided.into();
+            }
             let pending = self.add_pending_credit(draft, number, (CreditOrigin::CreditNote, total, day), invoices);
             if matches!(result.effect, RowEffect::Held) {
                 result =
@@ -535,7 +572,12 @@ impl<'a> AccountRows<'a> {
     fn plan_known_credit_note(&mut self, draft: &mut AccountDraft, row: &Row, saved: &SavedDocument) -> RowResult {
         let saved = &SavedDocument { amount: saved.amount + sum_credit_parts(draft, &saved.number), ..saved.clone() };
         let (item, SavedDocument { number, amount, .. }) = (row.item, saved);
-        let has_other_date = item.issue_date.zip(saved.issue_date).is_some_and(|(date, saved_date)| date != saved_date);
+        let has_other_date = item.issue_date.zip(saved.issue_date).is_some_and(|(date, saved_date)| {
+            // A typed credit note often has the day of its entry.
+            let is_near = (date - saved_date).get_days().abs() <= MAX_DATE_DIFFERENCE_DAYS
+                || (date < saved_date && saved_date == saved.booking_date);
+            date != saved_date && !(is_near && item.get_total() == *amount)
+        });
         let has_total = item.total.is_some() || !item.has_open_amount;
         let is_booked_in_full = self.source == Source::Bank && self.is_after_opening(draft, item);
         match &item.status {
@@ -586,8 +628,21 @@ impl<'a> AccountRows<'a> {
             _ => {}
         }
         // Invoices are posted at their totals, so the applied part counts unless it has closed one that the trustline lacks.
-        let shown_amount = applied_amount.min(self.unbooked_amount);
-        let amount = if is_history { item.amount + shown_amount } else { total };
+        let shown_amount = match self.source {
+            _ if applied_amount == Amount::ZERO => Some(Amount::ZERO),
+            Source::Typed => self.find_applied_amount(draft, item, &number, invoices),
+            _ => Some(self.reductions.take_amount(applied_amount, &[])),
+        };
+        let Some(shown_amount) = shown_amount else {
+            let cause =
+                format!("no row shows whether its used {applied_amount} have lowered an invoice or are refunded");
+            return RowError::new("unclear", format!("{cause}; {MANUAL_REMEDY}")).into();
+        };
+        // A bank statement has the debit of a refund.
+        let amount = if is_history || self.source == Source::Typed { item.amount + shown_amount } else { total };
+        if amount == Amount::ZERO {
+            return SkipReason::Applied.into();
+        }
         let may_close_void_invoice =
             amount > item.amount + shown_amount && self.void_invoices.values().any(|keys| !keys.is_empty());
         let refund_cause =
@@ -599,7 +654,6 @@ impl<'a> AccountRows<'a> {
         if let Some(cause) = refund_cause.or(missing_cause).or(void_cause) {
             return RowError::new("unclear", format!("{cause}; {MANUAL_REMEDY}")).into();
         }
-        self.unbooked_amount -= shown_amount;
         let result = add_credit_note(draft, &number, amount, item.issue_date.map(to_protocol_date), invoices);
         self.numbers.add_number(ItemKind::CreditNote, &number);
         RowResult { saved_number: Some(number.into()), ..convert_result(result) }

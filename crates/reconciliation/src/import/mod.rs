@@ -4,6 +4,7 @@
 //! new documents, and only lowers what is clearable. No rule compares two amounts to decide whether they are the same
 //! money, and the documents carry the files' numbers, so they can wait in the outbox.
 
+mod applied;
 mod closed;
 mod collection;
 mod concerns;
@@ -17,6 +18,7 @@ mod identity;
 mod lists;
 mod matches;
 mod moved;
+mod opening;
 mod options;
 mod report;
 mod saved;

@@ -129,6 +129,10 @@ pub(super) enum SkipReason {
     Deducted,
     #[error("it reverses a void invoice that the trustline lacks")]
     Reversal,
+    #[error("it is applied or refunded, and no row shows an unbooked reduction of exactly its amount")]
+    Applied,
+    #[error("its question is decided")]
+    Decided,
     #[error("it counts as the account's credit")]
     StatedCredit,
     #[error("another file has it too")]

@@ -161,7 +161,8 @@ fn posts_what_the_preview_showed_while_the_peer_is_stopped() {
     for _ in 0..2 {
         assert_eq!(run_import(mill.build_command(&["import"]), export), (false, vec!["held".into()]));
     }
-    assert_eq!(mill.get_trustline(trustline).unwrap().pending_count, 2);
+    // The opening note, the invoice and one cap.
+    assert_eq!(mill.get_trustline(trustline).unwrap().pending_count, 3);
     bakery.start();
     wait_for_agreement(&bakery, &mill, trustline);
     assert_eq!(mill.get_trustline(trustline).unwrap().balance.to_string(), "600000.00");

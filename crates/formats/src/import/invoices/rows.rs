@@ -209,7 +209,10 @@ impl<'a> RowReader<'a> {
         };
         item.exclusion = exclusion
             .map(|exclusion| ItemExclusion::new(exclusion, cause.clone()))
-            .or_else(|| find_exclusion(&self.cells, row, is_credit));
+            .or_else(|| find_exclusion(&self.cells, row, self.side.side, is_credit));
+        item.paid_date = self.cells.read_date(row, Field::PaidDate).ok().flatten();
+        item.is_written_off = status == RowStatus::Cancelled
+            && self.cells.list_texts(row, &[Field::Status]).any(|text| VOCABULARY.words.write_offs.contains(text));
         // A status does not close the credit that a negative open amount may be.
         let may_be_credit =
             !item.is_overpaid && ambiguity.as_ref().is_some_and(|cause| cause.starts_with(OVERPAID_CAUSE));

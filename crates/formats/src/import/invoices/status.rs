@@ -7,7 +7,7 @@ use super::amounts::AmountReader;
 use crate::import::cells::CellReader;
 use crate::import::columns::read_flag;
 use crate::import::field::{Field, Layout};
-use crate::import::item::{Closure, ImportItem, ItemExclusion, ItemKind, ItemStatus};
+use crate::import::item::{Closure, FileSide, ImportItem, ItemExclusion, ItemKind, ItemStatus};
 use crate::import::vocabulary::{RowStatus, RowType, VOCABULARY, remove_markup};
 use crate::table::{Column, Row, is_blank, to_nfc};
 
@@ -71,11 +71,22 @@ pub(super) fn find_text_ambiguity(cells: &CellReader, layout: Layout, row: &Row)
 }
 
 /// Returns why the money of `row` may move without a transfer by the customer: its means or its terms of payment.
-pub(super) fn find_exclusion(cells: &CellReader, row: &Row, is_credit: bool) -> Option<Box<ItemExclusion>> {
+pub(super) fn find_exclusion(
+    cells: &CellReader,
+    row: &Row,
+    side: FileSide,
+    is_credit: bool,
+) -> Option<Box<ItemExclusion>> {
     let words = &VOCABULARY.words;
     let method =
         cells.find_text(row, Field::PaymentMethod).filter(|text| !(is_credit && words.offset_methods.contains(text)));
-    method.and_then(find_method_exclusion).or_else(|| {
+    let is_own_order = |text: &str| {
+        side == FileSide::Payables
+            && words.payer_methods.has_phrase_of(text)
+            && !words.collector_methods.has_phrase_of(text)
+            && !words.collection_terms.has_phrase_of(text)
+    };
+    method.filter(|text| !is_own_order(text)).and_then(find_method_exclusion).or_else(|| {
         let mut columns =
             cells.list_columns(Field::Note).filter(|column| !is_credit && words.terms_columns.contains(column.name));
         let terms = columns

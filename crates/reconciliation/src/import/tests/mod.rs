@@ -122,10 +122,13 @@ fn run_import(mill: &mut Mill, files: &[String], query: &str, checks_prefixes: b
     let is_online = mill.logs.get_mut()[0].outbox.is_none();
     let nord = plan.summary.accounts.iter().find(|account| account.peer_name == "Nord" && is_online);
     assert!(nord.is_none_or(|account| account.new_balance == new_amounts[0][0]), "the preview differs: {nord:?}");
-    let items = plan.into_reports(&[]).into_iter().flat_map(|report| report.items);
+    let reports = plan.into_reports(&[]);
+    let warnings = reports.iter().flat_map(|report| &report.warnings);
+    let warnings = String::from_iter(warnings.map(|warning| format!(" warning: {warning}")));
+    let items = reports.into_iter().flat_map(|report| report.items);
     let states =
         items.map(|item| item.outcome.error.map_or_else(|| format!("{:?}", item.outcome.state), |error| error.code));
-    states.collect::<Vec<_>>().join(" ").to_lowercase()
+    states.collect::<Vec<_>>().join(" ").to_lowercase() + &warnings
 }
 
 fn run_step(mill: &mut Mill, step: &str, last_result: &mut String) {
@@ -146,7 +149,8 @@ fn run_step(mill: &mut Mill, step: &str, last_result: &mut String) {
             *last_result = run_import(mill, &build_files(files), &parameters.collect::<Vec<_>>().join("&"), true);
         }
         ["reports", ..] => {
-            assert!(last_result.contains(&step["reports ".len()..]), "the import reports {last_result:?}")
+            let states = last_result.split(" warning: ").next().unwrap();
+            assert!(states.contains(&step["reports ".len()..]), "the import reports {last_result:?}")
         }
         [name, "owes", debt, "clearable", clearable] => {
             let index = PEER_NAMES.iter().position(|peer_name| *peer_name == name);
@@ -160,6 +164,21 @@ fn run_step(mill: &mut Mill, step: &str, last_result: &mut String) {
         ["invoice", ..] => issue(OWN_SIDE, number, build_invoice(parse_units(2), 90)),
         ["bill", ..] => issue(PEER_SIDE, number, build_invoice(parse_units(2), 90)),
         ["payment", _, _, ref invoices @ ..] => issue(OWN_SIDE, number, build_payment(parse_units(2), invoices, None)),
+        ["credit-note", _, _, ref invoice @ ..] => {
+            let (amount, invoice) = (Amount(parse_units(2) * 100), invoice.first().map(|text| text.to_string()));
+            let issue_date = Some(to_protocol_date(get_date(10)));
+            issue(OWN_SIDE, number, DocumentBody::CreditNote { amount, invoice, issue_date })
+        }
+        ["dismiss", prefix, key] => {
+            let key = if prefix == "void" { hash_text(key) } else { key.replace('_', " ") };
+            issue(OWN_SIDE, &format!("{} {key}", prefix.replace('_', " ")), DocumentBody::Dismissal)
+        }
+        ["warns", ..] => {
+            assert!(last_result.contains(&format!("warning: {}", &step["warns ".len()..])), "{last_result}")
+        }
+        ["reports-only", ..] => {
+            assert_eq!(last_result.split(" warning: ").next().unwrap(), words[1..].join(" "), "{last_result}")
+        }
         ["dispute", _, _, ref invoices @ ..] => {
             issue(PEER_SIDE, number, build_hold(parse_units(2), HoldReason::Dispute, invoices))
         }
@@ -227,6 +246,15 @@ fn leaves_the_right_amounts_in_each_scenario() {
 }
 
 #[test]
+fn posts_no_more_than_the_open_amount_before_a_statement() {
+    let (mut mill, files) = (Mill::new(), build_files("1 1000/600"));
+    for (link, document) in mill.plan_files(&files, "complete=true&posted_through=2027-01-09").unwrap().documents {
+        mill.submit_document(link, document);
+        assert!(mill.read_amounts(0, PEER_SIDE)[0] <= Amount(60_000), "bug 12414");
+    }
+}
+
+#[test]
 fn states_an_open_refund_beside_its_credit_note() {
     let rows = "Name,Type,Number,Open Balance; Nord,Invoice,1,1000; Nord,Credit Memo,C1,-300; Nord,Check,55,300";
     let mut mill = Mill::new();
@@ -268,6 +296,7 @@ fn attests_no_account_whose_pending_credit_is_rejected() {
     // The prefix of the pending credit makes its number too long.
     let files = build_files(&format!("1 1000; CN{} 300 for=9; 2 50 to=Deli", "X".repeat(195)));
     let mut mill = Mill::new();
-    assert_eq!(run_import(&mut mill, &files, "posted_through=2027-01-09", false), "new invalid new");
+    let result = run_import(&mut mill, &files, "posted_through=2027-01-09", false);
+    assert_eq!(result.split(" warning: ").next(), Some("new invalid new"));
     assert_eq!([0, 1].map(|index| mill.read_amounts(index, PEER_SIDE)[1]), [Amount::ZERO, Amount(5000)]);
 }
