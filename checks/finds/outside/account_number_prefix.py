@@ -1,4 +1,3 @@
-# Expected failure: bug 10709
 """An account number with a prefix is not turned into another account number."""
 
 import driver

@@ -1,4 +1,3 @@
-# Expected failure: bug 10717
 """A payment run reports a missing address that the bank requires."""
 
 import driver

@@ -1,4 +1,3 @@
-# Expected failure: bug 10716
 """A payment run refuses a QR-IBAN."""
 
 import driver

@@ -1,4 +1,3 @@
-# Expected failure: bug 10718
 """A country code that ISO 3166 does not assign is corrected or refused."""
 
 import driver

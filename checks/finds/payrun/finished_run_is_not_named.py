@@ -1,4 +1,3 @@
-# Expected failure: bug 10411
 """A run is interrupted while one supplier is offline, and another run follows. The repeat that finishes the first run names only the second one, so its file is never written and its bills are never paid."""
 
 import signal

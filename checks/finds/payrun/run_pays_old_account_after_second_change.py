@@ -1,4 +1,3 @@
-# Expected failure: bug 10410
 """A supplier states a new account too early, the owner enters the old one again, and the supplier returns to it. When the supplier really changes to the new account, nothing is listed and the run pays the old one."""
 
 import driver

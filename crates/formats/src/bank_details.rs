@@ -8,6 +8,22 @@ const MAX_HOLDER_LENGTH: usize = 70;
 const MAX_TOWN_LENGTH: usize = 35;
 const MAX_CODE_LENGTH: usize = 34;
 
+/// The codes that ISO 3166 assigns, and XK, which banks use for Kosovo.
+const COUNTRY_CODES: &str = "AD AE AF AG AI AL AM AO AQ AR AS AT AU AW AX AZ BA BB BD BE BF BG BH BI BJ BL BM BN BO BQ \
+    BR BS BT BV BW BY BZ CA CC CD CF CG CH CI CK CL CM CN CO CR CU CV CW CX CY CZ DE DJ DK DM DO DZ EC EE EG EH ER ES ET \
+    FI FJ FK FM FO FR GA GB GD GE GF GG GH GI GL GM GN GP GQ GR GS GT GU GW GY HK HM HN HR HT HU ID IE IL IM IN IO IQ IR \
+    IS IT JE JM JO JP KE KG KH KI KM KN KP KR KW KY KZ LA LB LC LI LK LR LS LT LU LV LY MA MC MD ME MF MG MH MK ML MM MN \
+    MO MP MQ MR MS MT MU MV MW MX MY MZ NA NC NE NF NG NI NL NO NP NR NU NZ OM PA PE PF PG PH PK PL PM PN PR PS PT PW PY \
+    QA RE RO RS RU RW SA SB SC SD SE SG SH SI SJ SK SL SM SN SO SR SS ST SV SX SY SZ TC TD TF TG TH TJ TK TL TM TN TO TR \
+    TT TV TW TZ UA UG UM US UY UZ VA VC VE VG VI VN VU WF WS XK YE YT ZA ZM ZW";
+const EEA_CODES: &str = "AT BE BG CY CZ DE DK EE ES FI FR GR HR HU IE IS IT LI LT LU LV MT NL NO PL PT RO SE SI SK";
+
+/// Returns whether `details` has an IBAN outside the EEA, and not the address that banks require for a transfer to it.
+pub fn lacks_address(details: &BankDetails) -> bool {
+    let is_outside = |iban: &String| !EEA_CODES.split(' ').any(|code| iban.starts_with(code));
+    details.town.is_none() && details.iban.as_ref().is_some_and(is_outside)
+}
+
 /// Returns `details` without spaces in its codes and without empty fields, or the first field that is invalid.
 pub fn normalize_bank_details(details: BankDetails) -> Result<BankDetails, String> {
     let BankDetails { holder, iban, bic, account_number, bank_code, town, country } = details;
@@ -15,12 +31,12 @@ pub fn normalize_bank_details(details: BankDetails) -> Result<BankDetails, Strin
         holder: normalize_text("holder", Some(holder), MAX_HOLDER_LENGTH)?.ok_or("holder is empty")?,
         iban: normalize_code("iban", iban)?.map(parse_iban).transpose()?,
         bic: normalize_code("bic", bic)?,
-        account_number: normalize_code("account_number", account_number)?,
+        account_number: normalize_account_number(account_number)?,
         bank_code: normalize_code("bank_code", bank_code)?,
         town: normalize_text("town", town, MAX_TOWN_LENGTH)?,
         country: normalize_code("country", country)?,
     };
-    let is_country = |code: &str| code.len() == 2 && code.bytes().all(|byte| byte.is_ascii_uppercase());
+    let is_country = |code: &str| COUNTRY_CODES.split(' ').any(|other| other == code);
     let is_bic = |code: &&String| matches!(code.len(), 8 | 11) && is_country(&code[4..6]);
     Err(match &details {
         BankDetails { bic: Some(bic), .. } if !is_bic(&bic) => {
@@ -41,7 +57,23 @@ fn parse_iban(text: String) -> Result<String, String> {
         let cause = std::error::Error::source(&error).map_or(error.to_string(), ToString::to_string);
         format!("iban {text} is invalid: {cause}")
     })?;
+    // Such an account takes only the reference of a QR-bill, which a run does not have.
+    if matches!(iban.country_code(), "CH" | "LI") && matches!(iban.electronic_str().get(4..6), Some("30" | "31")) {
+        return Err(format!("iban {text} is a QR-IBAN, which takes no transfer with a text; give the ordinary IBAN"));
+    }
     Ok(iban.electronic_str().into())
+}
+
+/// Keeps each hyphen between two parts. A Czech or Slovak number without the one after its prefix is another account.
+fn normalize_account_number(text: Option<String>) -> Result<Option<String>, String> {
+    normalize_code("account_number", text.clone())?;
+    let parts =
+        text.iter().flat_map(|text| text.split('-')).map(|part| normalize_code("account_number", Some(part.into())));
+    let number = Vec::from_iter(parts.flatten().flatten()).join("-");
+    if number.len() > MAX_CODE_LENGTH {
+        return Err(format!("account_number must have at most {MAX_CODE_LENGTH} characters"));
+    }
+    Ok(Some(number).filter(|number| !number.is_empty()))
 }
 
 fn normalize_text(field: &str, text: Option<String>, max_length: usize) -> Result<Option<String>, String> {
@@ -83,6 +115,17 @@ mod tests {
         assert_eq!(details, BankDetails { holder: "Mill Ltd".into(), iban, ..BankDetails::default() });
         let details = normalize_json(json!({"account_number": "0012 3456", "bank_code": "20-00-00"})).unwrap();
         assert_eq!([details.account_number.unwrap(), details.bank_code.unwrap()], ["00123456", "200000"]);
+        let details = normalize_json(json!({"account_number": "-19 - 123 457", "bank_code": "0800"})).unwrap();
+        assert_eq!(details.account_number.unwrap(), "19-123457", "bug 10709");
+    }
+
+    #[test]
+    fn requires_an_address_only_outside_the_eea() {
+        let swiss_iban = "CH5800791123000889012";
+        assert!(lacks_address(&normalize_json(json!({"iban": swiss_iban})).unwrap()));
+        assert!(!lacks_address(&normalize_json(json!({"iban": swiss_iban, "town": "Bern", "country": "ch"})).unwrap()));
+        assert!(!lacks_address(&normalize_json(json!({"iban": "DE89370400440532013000"})).unwrap()));
+        assert_eq!(COUNTRY_CODES.split(' ').count(), 250);
     }
 
     #[test]
@@ -99,6 +142,8 @@ mod tests {
             (json!({"account_number": "=1+1", "bank_code": "1"}), "account_number"),
             (json!({"iban": iban, "town": "Köln"}), "both"),
             (json!({"iban": iban, "town": "Köln", "country": "DEU"}), "country DEU"),
+            (json!({"iban": iban, "town": "York", "country": "UK"}), "country UK"),
+            (json!({"iban": "CH4431999123000889012"}), "QR-IBAN"),
             (json!({"iban": iban, "holder": ""}), "holder"),
             (json!({"iban": iban, "holder": "M".repeat(71)}), "holder"),
         ] {

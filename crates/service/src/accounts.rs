@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use sinbrook_formats::calendar::{read_wall_clock, to_civil_date};
-use sinbrook_protocol::ledger::Source;
+use sinbrook_protocol::ledger::{Document, Setting, Source};
 use sinbrook_protocol::{LinkId, Node, TrustlineId};
 use sinbrook_reconciliation::payments::{AccountView, FirmView};
 
@@ -58,9 +58,33 @@ impl Service {
         self.engine.update(read_all).await
     }
 
+    /// After the answer `all` for collected customers, names each customer that `requests` invoice, so that its payment
+    /// runs leave those invoices out. One whose set-offs the owner has switched on is not collected.
+    async fn adopt_collection(&self, requests: &[(usize, &DocumentRequest)]) {
+        if !self.local_settings.get().collects_all_customers {
+            return;
+        }
+        let invoices = requests.iter().filter(|(_, request)| matches!(request, DocumentRequest::Invoice(_)));
+        let ids = BTreeSet::from_iter(invoices.map(|(_, request)| request.get_trustline_id()));
+        let list_documents = move |node: &Node| {
+            let document = FirmView::build_collected_term();
+            let is_due = |link: &LinkId| {
+                let view = node.get_trustline(*link);
+                let is_enabling = |pending: &Document| pending.get_settings().contains(&Setting::SetOffEnabled(true));
+                !view.record.state.parties[view.side].set_off.is_enabled
+                    && node.find_own_document(*link, &document).is_none()
+                    && !node.get_pending_documents(*link).any(is_enabling)
+            };
+            let links = ids.into_iter().filter_map(|id| node.find_link(id));
+            links.filter(is_due).map(|link| Ok((link, document.clone()))).collect()
+        };
+        self.submit_documents(list_documents).await;
+    }
+
     /// Gives the firm's source to the trustlines of `requests` that still have the default, so that no typed invoice
     /// of a new trustline is clearable without it.
     pub(super) async fn adopt_source(&self, requests: &[(usize, &DocumentRequest)]) {
+        self.adopt_collection(requests).await;
         if self.local_settings.get().source.unwrap_or_default() == Source::Typed {
             return;
         }

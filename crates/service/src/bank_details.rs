@@ -12,7 +12,7 @@ use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
 use sinbrook_protocol::ledger::{BankDetails, Document, DocumentBody, DocumentKind, Side};
 use sinbrook_protocol::node::TrustlineView;
 use sinbrook_protocol::{Amount, LinkId, Node, Time, TrustlineId};
-use sinbrook_reconciliation::payments::{BANK_DETAILS_PREFIX, LogReader, find_stated_bank_details};
+use sinbrook_reconciliation::payments::{BANK_DETAILS_PREFIX, LogReader, StatedAccount, find_stated_bank_details};
 use sinbrook_reports::{Page, PeerReference, Search};
 use sinbrook_store::database::Reader;
 use sinbrook_store::local_settings::{BankApproval, LocalSettings, StatedBankDetails};
@@ -56,6 +56,12 @@ pub struct SupplierAccount {
     pub state: ApprovalState,
     /// What its node has stated last. Nothing proves that the account is the supplier's.
     pub stated: Option<BankDetails>,
+    /// It changes whenever the supplier states an account.
+    #[serde(default)]
+    pub revision: u64,
+    /// The booking time of `stated`.
+    #[serde(skip)]
+    stated_at: Timestamp,
     /// What an owner has approved last.
     pub approved: Option<BankDetails>,
     /// The login of that owner.
@@ -87,16 +93,23 @@ pub struct BankApprovalRequest {
     pub trustline_id: TrustlineId,
     /// The details that the owner has checked. They need not be the stated ones.
     pub bank_details: BankDetails,
+    /// The `revision` that the owner has seen. If the supplier has stated an account since, nothing is approved.
+    pub revision: Option<u64>,
 }
 
 impl SupplierAccount {
-    pub(crate) fn new(peer: PeerReference, stated: Option<BankDetails>, local_settings: &LocalSettings) -> Self {
+    pub(crate) fn new(peer: PeerReference, stated: Option<StatedAccount>, local_settings: &LocalSettings) -> Self {
+        let (revision, stated_at) =
+            stated.as_ref().map(|stated| (stated.sequence, to_timestamp(stated.booked_at))).unwrap_or_default();
+        let stated = stated.map(|stated| stated.details);
         let approval = local_settings.bank_approvals.get(&peer.trustline_id).cloned();
         let state = match (&stated, &approval) {
             (None, None) => ApprovalState::Missing,
             (Some(_), None) => ApprovalState::New,
+            // An owner rejects one statement, so the same account counts as a change when it is stated again.
             (Some(stated), Some(approval))
-                if *stated != approval.details && Some(stated) != approval.rejected.as_ref() =>
+                if *stated != approval.details
+                    && (Some(stated) != approval.rejected.as_ref() || stated_at > approval.approved_at) =>
             {
                 ApprovalState::Changed
             }
@@ -106,6 +119,8 @@ impl SupplierAccount {
             peer,
             state,
             stated,
+            revision,
+            stated_at,
             approved_by: approval.as_ref().and_then(|approval| approval.author.clone()),
             approved_at: approval.as_ref().map(|approval| approval.approved_at),
             approved: approval.map(|approval| approval.details),
@@ -238,11 +253,17 @@ impl Service {
         let approved_at = to_timestamp(read_wall_clock());
         let approve_all = move |local_settings: &mut LocalSettings| {
             let approve_one = |request: Result<BankApprovalRequest, ServiceError>| {
-                let BankApprovalRequest { trustline_id, bank_details } = request?;
+                let BankApprovalRequest { trustline_id, bank_details, revision } = request?;
                 let account =
                     accounts.iter().find(|account| account.peer.trustline_id == trustline_id).ok_or_else(|| {
                         ServiceError::new(ErrorCode::UnknownTrustline, format!("there is no trustline {trustline_id}"))
                     })?;
+                if revision.is_some_and(|revision| revision != account.revision) {
+                    let message = "the supplier has stated an account since you have read it; check that one";
+                    return Err(ServiceError::new(ErrorCode::Conflict, message));
+                }
+                // The other firm's clock may have booked the statement.
+                let approved_at = approved_at.max(account.stated_at);
                 let details = normalize_bank_details(bank_details).map_err(ServiceError::invalid)?;
                 let rejected = account.stated.clone().filter(|stated| *stated != details);
                 let approval = BankApproval { details: details.clone(), rejected, author: author.clone(), approved_at };

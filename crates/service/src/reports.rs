@@ -69,6 +69,7 @@ impl Service {
         let is_record_unstored = self.engine.read_uncommitted(move |node| node.is_record_unstored(now)).await;
         let has_connector_error = self.get_connector().error.is_some();
         let changed_accounts = self.list_changed_accounts().await?;
+        let payment_problems = self.list_payment_problems(&filter).await?;
         let (local_settings, duplicate_detected_at) =
             (self.local_settings.get(), *self.endpoint.duplicate_detected_at.borrow());
         let query = move |ledger: &Reader| {
@@ -79,6 +80,7 @@ impl Service {
                 duplicate_detected_at,
                 withdrawals: &local_settings.forced_withdrawals,
                 changed_accounts: &changed_accounts,
+                payment_problems: &payment_problems,
                 has_connector_error,
             };
             let mut trustlines = Trustline::from_records(own_key, ledger.read_trustlines()?);

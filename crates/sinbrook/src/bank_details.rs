@@ -135,18 +135,22 @@ fn approve_accounts(
     let accounts: Vec<SupplierAccount> = client.list_all("/v1/supplier-accounts", &[filter])?;
     let typed = details.into_details(&accounts.first().context("no such supplier awaits approval")?.peer.peer_name);
     let mut requests = Vec::new();
-    for SupplierAccount { peer, stated, approved, .. } in accounts {
+    for SupplierAccount { peer, stated, approved, revision, .. } in accounts {
+        if let Some(stated) = stated.as_ref().filter(|stated| typed.as_ref().is_some_and(|typed| typed != *stated)) {
+            eprintln!("{:?} has stated this, which stays unapproved: {}", peer.peer_name, format_details(stated));
+        }
         let bank_details = (typed.clone().or(stated))
             .with_context(|| format!("{:?} has stated no account; enter it with --iban", peer.peer_name))?;
         let old_text = approved.map(|old| format!(" (until now: {})", format_details(&old))).unwrap_or_default();
         eprintln!("{:?}: {}{old_text}", peer.peer_name, format_details(&bank_details));
-        requests.push(BankApprovalRequest { trustline_id: peer.trustline_id, bank_details });
+        requests.push(BankApprovalRequest { trustline_id: peer.trustline_id, bank_details, revision: Some(revision) });
     }
     if !is_confirmed {
         ask_confirmation(APPROVAL_QUESTION, "nothing was approved")?;
     }
     if let (Some(id), [request]) = (id, &requests[..]) {
-        let account = client.put(&format!("/v1/trustlines/{id}/bank-details"), &request.bank_details)?;
+        let path = format!("/v1/trustlines/{id}/bank-details?revision={}", request.revision.unwrap_or_default());
+        let account = client.put(&path, &request.bank_details)?;
         return action.print_result(&account, "Approved.");
     }
     let mut items = Vec::new();

@@ -114,7 +114,16 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         }
         Command::PaymentFile { run, output, action } => {
             let output = output.unwrap_or(format!("{run}.xml").into());
-            download_file(&action.connection.connect()?, &run, &output)?;
+            let client = action.connection.connect()?;
+            download_file(&client, &run, &output)?;
+            let PaymentRun { payments, .. } = client.get(&format!("/v1/payment-runs/{run}"), &[])?;
+            for RunPayment { transfer, .. } in payments.iter().filter(|payment| payment.is_outdated) {
+                eprintln!(
+                    "Warning: the bills or the account of payment {} have changed. If your bank has not got this file, do \
+                     not send it: cancel the run, and start a new one.",
+                    transfer.reference
+                );
+            }
             action.print_result(&json!({"output": output}), &format!("Wrote {}. Send it only once.", output.display()))
         }
         Command::CancelPayment { run, references, yes, action } => {
@@ -124,8 +133,15 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                 ask_confirmation(question, "nothing was cancelled")?;
             }
             let request = RunCancellation { references: Some(references).filter(|items| !items.is_empty()) };
-            let result = client.post(&format!("/v1/payment-runs/{run}/cancel"), &request)?;
-            action.print_result(&result, "Cancelled. Do not send the file of this run.")
+            let result: serde_json::Value = client.post(&format!("/v1/payment-runs/{run}/cancel"), &request)?;
+            let text = match result["state"] == "cancelled" {
+                true => "Cancelled. Do not send the file of this run.",
+                false => {
+                    "Cancelled. Do not send the file of this run. Its other payments stay announced, so cancel them too \
+                     unless your bank has got it."
+                }
+            };
+            action.print_result(&result, text)
         }
     }
 }
@@ -150,14 +166,17 @@ fn make_run(arguments: &RunArguments) -> anyhow::Result<()> {
         let question = format!("Make these set-offs final, and announce payments of {}?", preview.total);
         ask_confirmation(&question, "nothing was announced")?;
     }
-    let select_supplier = |supplier: &SupplierBills| SelectedSupplier {
-        trustline_id: supplier.peer.trustline_id,
-        max_amount: supplier.amount.min(Amount::MAX),
+    // With --yes nobody has seen the bills, so the run takes those of its own moment.
+    let select_supplier = |SupplierBills { peer, amount, bills, bank_details, .. }: &SupplierBills| {
+        let paid_bills = bills.iter().filter(|bill| bill.amount > Amount::ZERO);
+        SelectedSupplier {
+            trustline_id: peer.trustline_id,
+            max_amount: if arguments.yes { Amount::MAX } else { Amount::MAX.min(*amount) },
+            bills: (!arguments.yes).then(|| paid_bills.map(|bill| (bill.number.clone(), bill.amount)).collect()),
+            bank_details: bank_details.clone().filter(|_| !arguments.yes),
+        }
     };
-    // With --yes nobody has seen the amounts, so the run takes those of its own moment.
     let suppliers = preview.suppliers.iter().map(select_supplier);
-    let suppliers =
-        suppliers.map(|item| if arguments.yes { SelectedSupplier { max_amount: Amount::MAX, ..item } } else { item });
     let request = RunRequest {
         due_by: *due_by,
         execution_date: *execution_date,
@@ -197,7 +216,8 @@ fn read_preview(client: &Client, arguments: &RunArguments) -> anyhow::Result<Run
 
 fn print_bills(suppliers: &[SupplierBills], action: &ActionArguments) -> io::Result<()> {
     let mut rows = Vec::new();
-    for SupplierBills { peer, bills, .. } in suppliers {
+    for SupplierBills { peer, bills, warning, .. } in suppliers {
+        warning.iter().for_each(|warning| eprintln!("Warning for {:?}: {warning}.", peer.peer_name));
         rows.extend(bills.iter().map(|bill| {
             let causes = Vec::from_iter(bill.left_out.iter().map(|part| format!("{}: {}", part.amount, part.message)));
             json!({
@@ -210,15 +230,16 @@ fn print_bills(suppliers: &[SupplierBills], action: &ActionArguments) -> io::Res
     if action.json || rows.is_empty() { Ok(()) } else { print_table(&rows, &columns) }
 }
 
-/// Names the latest earlier run if bills are left out as announced, because a crash may have kept its file from the user.
+/// Names each earlier run whose file the user may lack: those without a download, and the latest one if bills are left out
+/// as announced, because a crash may have followed its download.
 fn print_earlier_runs(client: &Client, result: &RunResult) -> anyhow::Result<()> {
     let mut omissions = result.suppliers.iter().flat_map(|supplier| &supplier.bills).flat_map(|bill| &bill.left_out);
-    if !omissions.any(|part| part.cause == OmissionCause::Announced) {
-        return Ok(());
-    }
+    let has_announced_bills = omissions.any(|part| part.cause == OmissionCause::Announced);
     let mut runs: Vec<RunSummary> = client.list_all("/v1/payment-runs", &[])?;
     runs.retain(|run| result.run.as_ref().is_none_or(|own| own.id != run.id));
-    if let Some(RunSummary { id, created_at, total, .. }) = runs.iter().find(|run| run.state == RunState::Ready) {
+    let ready_runs = runs.iter().filter(|run| run.state == RunState::Ready).enumerate();
+    let named_runs = ready_runs.filter(|(index, run)| !run.is_downloaded || *index == 0 && has_announced_bills);
+    for (_, RunSummary { id, created_at, total, .. }) in named_runs {
         let time = created_at.strftime("%F %R UTC");
         eprintln!(
             "Run {id} of {time} pays {total}. If your bank has not got its file, `sinbrook payment-file {id}` writes it."

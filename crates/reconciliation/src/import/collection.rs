@@ -20,6 +20,16 @@ pub const NOTED_NUMBER: &str = "collection question";
 /// Starts the number of the change that switches set-offs off for a customer that the owner has named.
 const COLLECTED_PREFIX: &str = "collected ";
 
+impl crate::payments::FirmView {
+    /// Returns the change by which the answer `all` names a customer that is invoiced before its first import.
+    pub fn build_collected_term() -> Document {
+        Document {
+            number: format!("{COLLECTED_PREFIX}all"),
+            body: DocumentBody::Amend(vec![Setting::SetOffEnabled(false)]),
+        }
+    }
+}
+
 /// Returns the warning for `customer_count` customers that wait for the answer.
 pub(super) fn describe_noted_customers(customer_count: usize) -> Option<String> {
     (customer_count > 0).then(|| {

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use sinbrook_formats::run_references::{is_run_reference, list_run_references};
-use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{
     BankDetails, CreditOrigin, Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, HoldReason,
     PendingCredit, PendingRecord, Position, Side, TrustlineState,
 };
+use sinbrook_protocol::{Amount, Time};
 use sinbrook_reports::payment_file::PaidInvoice;
 use utoipa::ToSchema;
 
@@ -45,17 +45,30 @@ pub(super) fn find_quoted_reference(number: &str, credit: &PendingCredit) -> Opt
     credit.text.as_deref().into_iter().chain([number]).flat_map(list_run_references).next()
 }
 
+/// The bank details that a firm has stated last.
+#[derive(Clone)]
+pub struct StatedAccount {
+    /// The account.
+    pub details: BankDetails,
+    /// The sequence number of its entry.
+    pub sequence: u64,
+    /// The booking time of that entry.
+    pub booked_at: Time,
+}
+
 /// Returns the bank details that `issuer` has stated last in `log`.
-pub fn find_stated_bank_details(log: &mut dyn AccountLog, issuer: Side) -> Option<BankDetails> {
+pub fn find_stated_bank_details(log: &mut dyn AccountLog, issuer: Side) -> Option<StatedAccount> {
     let numbers = log.list_numbers(issuer, DocumentKind::Account, BANK_DETAILS_PREFIX, usize::MAX);
     let (number, _) = numbers.into_iter().max_by_key(|(_, sequence)| *sequence)?;
-    let body = log.find_document(&DocumentKey { issuer, kind: DocumentKind::Account, number })?.document.body;
-    if let DocumentBody::BankDetails(details) = body { Some(*details) } else { None }
+    let DocumentRecord { document, sequence, booked_at, .. } =
+        log.find_document(&DocumentKey { issuer, kind: DocumentKind::Account, number })?;
+    let DocumentBody::BankDetails(details) = document.body else { return None };
+    Some(StatedAccount { details: *details, sequence, booked_at })
 }
 
 impl Account<'_> {
     /// Returns the bank details that the peer has stated last.
-    pub fn find_peer_bank_details(&mut self) -> Option<BankDetails> {
+    pub fn find_peer_bank_details(&mut self) -> Option<StatedAccount> {
         find_stated_bank_details(self.log, self.view.side.get_opposite())
     }
 
@@ -71,6 +84,12 @@ impl Account<'_> {
         }
         let is_whole = record.document.get_amount() == Some(invoices.iter().map(|invoice| invoice.amount).sum());
         (is_whole && !self.is_released(reference)).then_some(invoices)
+    }
+
+    /// Returns whether this firm's announcement with `reference` is open, and its invoices no longer owe all of it.
+    pub fn is_announcement_outdated(&mut self, reference: &str) -> bool {
+        self.state.get_hold_amount(self.view.side, reference, self.log) > Amount::ZERO
+            && self.find_announced_invoices(reference).is_none()
     }
 
     /// Returns the state of this firm's announcement with `reference`.

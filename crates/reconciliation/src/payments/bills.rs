@@ -22,7 +22,7 @@ use super::numbers::RETURN_LABEL;
 use crate::import::is_collected;
 
 /// Why a run does not pay a part of a bill.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 #[expect(missing_docs, reason = "each variant has its message")]
 pub enum OmissionCause {

@@ -115,7 +115,7 @@ impl<'a> Classifier<'a> {
                 let aliases = [
                     former_name.as_ref().map(|_| &view.peer_name),
                     holders.get(&view.id),
-                    stated_details.as_ref().map(|details| &details.holder),
+                    stated_details.as_ref().map(|stated| &stated.details.holder),
                 ];
                 aliases.into_iter().flatten().for_each(|name| payers.add_alias(view.link, name));
                 Relation {

@@ -22,7 +22,7 @@ mod typed;
 mod unassigned;
 
 pub use account::{Account, AccountLog, AccountView, FirmView, LogReader, build_posted_through};
-pub use announcements::{BANK_DETAILS_PREFIX, PaymentState, find_stated_bank_details};
+pub use announcements::{BANK_DETAILS_PREFIX, PaymentState, StatedAccount, find_stated_bank_details};
 pub use archive::ArchivedTransfer;
 pub(crate) use attestation::CAP_PREFIX;
 pub use bills::{Bill, BillPlan, BillSelection, Omission, OmissionCause};

@@ -83,6 +83,10 @@ pub enum AttentionKind {
     UncoveredAnnouncement,
     /// A bank transfer needs a decision.
     OpenTransfer,
+    /// A payment run has announced its bills, and nobody has fetched a file of it. The item concerns all trustlines.
+    UnsentPaymentRun,
+    /// Payment runs leave out overdue bills of a supplier, for a cause that a person must end.
+    UnpaidBills,
     /// A statement of the creditor has raised open amounts, which are not set off until this firm approves them.
     IncreaseAwaitsApproval,
     /// The last run of the connector has failed. The item concerns all trustlines.
@@ -125,7 +129,7 @@ pub struct AttentionItem {
     peer_name: String,
     /// Its code in this firm's accounting system.
     account_code: Option<String>,
-    /// The number of the refused or withdrawn document.
+    /// The number of the refused or withdrawn document or of the oldest unpaid bill, or the id of the payment run.
     number: Option<String>,
     amount: Option<Amount>,
     since: Option<Timestamp>,
@@ -154,8 +158,24 @@ pub struct NodeStatus<'a> {
     pub withdrawals: &'a [ForcedWithdrawal],
     /// The suppliers whose new bank details await approval.
     pub changed_accounts: &'a [TrustlineId],
+    /// What its payment runs leave unpaid.
+    pub payment_problems: &'a [PaymentProblem],
     /// The last run of its connector has failed.
     pub has_connector_error: bool,
+}
+
+/// A payment run or bills that need a person.
+pub struct PaymentProblem {
+    /// The kind of its item.
+    pub kind: AttentionKind,
+    /// The trustline with the supplier of the bills.
+    pub trustline_id: Option<TrustlineId>,
+    /// The id of the run, or the number of the oldest of the bills.
+    pub number: String,
+    /// What is unpaid.
+    pub amount: Amount,
+    /// The cause, and the command that ends it.
+    pub message: String,
 }
 
 /// A document that left the outbox although the peer may have had it.
@@ -190,6 +210,7 @@ pub fn list_attention(
         duplicate_detected_at,
         withdrawals,
         changed_accounts,
+        payment_problems,
         has_connector_error,
     }: NodeStatus<'_>,
     filter: &AttentionFilter,
@@ -215,6 +236,14 @@ pub fn list_attention(
     for (withdrawal, index) in withdrawals.iter().zip(0..) {
         if let Some(trustline) = trustlines.iter().find(|trustline| trustline.id == withdrawal.trustline_id) {
             collector.add_withdrawal(ledger, trustline, withdrawal, -index, oldest_time)?;
+        }
+    }
+    let indexes = BTreeMap::from_iter(trustlines.iter().zip(0..).map(|(trustline, index)| (trustline.id, index)));
+    for (PaymentProblem { kind, trustline_id, number, amount, message }, order) in payment_problems.iter().zip(0..) {
+        let index: usize = trustline_id.and_then(|id| indexes.get(&id).copied()).unwrap_or_default();
+        if trustline_id.is_none() || statuses.get(index).is_some_and(|status| !status.is_written_off) {
+            let item = AttentionItem::for_node(*kind, &trustlines[index..], message);
+            collector.add_item(order, AttentionItem { number: Some(number.clone()), amount: Some(*amount), ..item });
         }
     }
     if is_restored {

@@ -30,6 +30,13 @@ struct DueQuery {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+struct ApprovalQuery {
+    /// The `revision` that the owner has seen. If the supplier has stated an account since, the answer is 409.
+    revision: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 struct FileQuery {
     /// The default is `xml`, which is ISO 20022 pain.001.001.09.
     #[serde(default)]
@@ -96,13 +103,14 @@ async fn get_payment_run(State(service): ServiceState, Path(id): Path<String>) -
 #[utoipa::path(get, path = "/v1/payment-runs/{id}/file", tag = "payments", params(("id" = String, Path), FileQuery),
     responses(
     (status = 200, content((String = "text/xml"), (String = "text/csv"))),
-    (status = 409, description = "The run is incomplete, or has a cancelled payment", body = ErrorBody)))]
+    (status = 409, description = "The run is incomplete, has a cancelled payment, or is outdated before its first download", body = ErrorBody)))]
 async fn get_payment_file(
     State(service): ServiceState,
+    access: Access,
     Path(id): Path<String>,
     Query(query): Query<FileQuery>,
 ) -> Result<Response, ApiError> {
-    let (name, content) = service.write_payment_file(&id, query.format).await?;
+    let (name, content) = service.write_payment_file(&id, query.format, access.caller.role > Role::ReadOnly).await?;
     Ok((build_file_headers(&name), content).into_response())
 }
 
@@ -151,14 +159,15 @@ async fn list_supplier_accounts(
 /// Approve a supplier's bank account
 ///
 /// Runs pay to exactly the details of the body, until the supplier states new ones. They need not be the stated ones.
-#[utoipa::path(put, path = "/v1/trustlines/{id}/bank-details", tag = "payments", params(("id" = String, Path)),
+#[utoipa::path(put, path = "/v1/trustlines/{id}/bank-details", tag = "payments", params(("id" = String, Path), ApprovalQuery),
     request_body = BankDetails, responses((status = 200, body = SupplierAccount)))]
 async fn approve_supplier_account(
     State(service): ServiceState,
     Path(trustline_id): Path<TrustlineId>,
+    Query(ApprovalQuery { revision }): Query<ApprovalQuery>,
     Json(bank_details): Json<BankDetails>,
 ) -> JsonResult<SupplierAccount> {
-    let request = BankApprovalRequest { trustline_id, bank_details };
+    let request = BankApprovalRequest { trustline_id, bank_details, revision };
     Ok(Json(service.approve_bank_details(vec![Ok(request)]).await?.remove(0)?))
 }
 

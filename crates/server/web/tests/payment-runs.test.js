@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { openTab, startFirm, startWithSetOff } from "./firm.js";
 
 const IBAN = "DE89 3704 0044 0532 0130 00";
@@ -76,4 +77,40 @@ test("pays only the selected suppliers, and reports a changed account", async ()
   await bakery.openSection("Home");
   await bakery.clickButton("Review", bakery.getRow("Needs attention", "Farm has stated another bank account"));
   await bakery.getRow("Suppliers' bank accounts", /FarmChanged.*NL91/).waitFor();
+});
+
+test("pays only the shown bills to the shown account, and shows what has become of the run", async () => {
+  const [bakery, mill] = await Promise.all(["Bakery", "Mill"].map((name) => startFirm(name)));
+  for (const { node } of [bakery, mill]) node.runCommand("bank-details", "--iban", IBAN);
+  const id = await mill.node.openTrustline(bakery.node);
+  await mill.node.issueDocument(id, "invoice", "M-1", { amount: "30" });
+  await bakery.openSection("Pay");
+  await bakery.clickButton("Approve", bakery.getRow("Suppliers' bank accounts", "MillNew"));
+  mill.node.runCommand("bank-details", "--iban", "NL91ABNA0417164300");
+  while (!bakery.node.runCommand("supplier-accounts").includes("NL91")) await setTimeout(50);
+  await bakery.submitDialog({ "I have confirmed this with the supplier": true }, "Approve");
+  await bakery.waitForText("dialog .error", "has stated an account since");
+  await bakery.page.keyboard.press("Escape");
+  await bakery.clickButton("Approve", bakery.getRow("Suppliers' bank accounts", "NL91"));
+  await bakery.submitDialog({ "I have confirmed this with the supplier": true }, "Approve");
+  await bakery.waitForText(".figure", /To pay30\.00/);
+
+  await bakery.page.getByLabel("Due by").fill("2099-01-01");
+  assert.equal(await bakery.page.getByRole("button", { name: "Pay these bills" }).count(), 0);
+  await bakery.clickButton("Show bills");
+  await bakery.waitForText(".figure", /To pay30\.00/);
+  await mill.node.issueDocument(id, "invoice", "M-0", { amount: "50", due_date: "2020-01-01" });
+  await bakery.clickButton("Pay these bills");
+  const { text } = await bakery.downloadFile("Announce and download");
+  assert.deepEqual(text.match(/M-\d/g), ["M-1"]);
+  await bakery.getRow("Earlier runs", "Downloaded").waitFor();
+
+  await mill.node.issueDocument(id, "credit_note", "N-1", { amount: "30", invoice: "M-1" });
+  await bakery.clickButton("XML");
+  await bakery.waitForText("dialog", "is outdated");
+  await bakery.page.keyboard.press("Escape");
+  await bakery.clickButton("Cancel run");
+  await bakery.submitDialog({ "The bank has not paid this, and will not": true }, "Release the bills");
+  await bakery.waitForText(".figure", /To pay/);
+  assert.equal(await bakery.page.getByText("Send its file to your bank once").count(), 0);
 });

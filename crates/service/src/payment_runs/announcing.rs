@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_formats::run_references::{MAX_REFERENCE_COUNT, format_reference};
@@ -22,7 +22,9 @@ use crate::{Service, ServiceError};
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A run ends after this many rounds in which no supplier was finished.
 pub(super) const MAX_IDLE_ROUNDS: usize = 8;
-/// After this many of them, it pays what unfinished lifts leave. Waiting saves a second transfer for the rest.
+/// A connected supplier has this long to save an announcement: two of the longest round trips that a link allows.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(25);
+/// After this many idle rounds, it pays what unfinished lifts leave. Waiting saves a second transfer for the rest.
 const LIFT_WAIT_ROUNDS: usize = 4;
 
 impl Service {
@@ -32,11 +34,12 @@ impl Service {
         run: &mut RunRecord,
         selection: &RunSelection,
     ) -> Result<(), ServiceError> {
-        let mut ids = selection.max_amounts.as_ref().map(|amounts| BTreeSet::from_iter(amounts.keys().copied()));
-        let mut idle_round_count = 0;
+        let mut ids = selection.suppliers.as_ref().map(|suppliers| BTreeSet::from_iter(suppliers.keys().copied()));
+        let (mut idle_round_count, deadline) = (0, Instant::now() + ANNOUNCEMENT_TIMEOUT);
         while idle_round_count < MAX_IDLE_ROUNDS {
             let references = group_references(run.list_references());
             let plans = self.plan_suppliers(RunSelection { references, ..selection.clone() }, ids.clone()).await?;
+            let is_waiting = plans.iter().any(|supplier| supplier.is_online && supplier.is_waiting);
             let (old_target_count, mut unfinished) = (run.targets.len(), BTreeSet::new());
             let (mut documents, mut document_ids) = (Vec::new(), Vec::new());
             for supplier in plans.into_iter().filter(|supplier| supplier.is_online) {
@@ -68,7 +71,9 @@ impl Service {
             if unfinished.is_empty() {
                 break;
             }
-            idle_round_count += usize::from(ids.is_some_and(|ids| ids.len() == unfinished.len()));
+            let max_count = MAX_IDLE_ROUNDS - usize::from(is_waiting && Instant::now() < deadline);
+            let is_idle = ids.is_some_and(|ids| ids.len() == unfinished.len());
+            idle_round_count = (idle_round_count + usize::from(is_idle)).min(max_count);
             ids = Some(unfinished);
             tokio::time::sleep(RETRY_DELAY).await;
         }

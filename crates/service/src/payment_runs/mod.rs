@@ -6,6 +6,7 @@
 //! finished, and only its owner releases a saved announcement.
 
 mod announcing;
+mod attention;
 mod planning;
 mod records;
 
@@ -13,11 +14,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use jiff::civil::Date;
+use jiff::tz::Offset;
 use jiff::{Timestamp, ToSpan};
 use serde::{Deserialize, Serialize};
 use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
 use sinbrook_formats::run_references::format_run_id;
 use sinbrook_platform::random::generate_random_bytes;
+use sinbrook_protocol::ledger::BankDetails;
 use sinbrook_protocol::{Amount, Node, TrustlineId};
 use sinbrook_reconciliation::payments::PaymentState;
 use sinbrook_reports::Page;
@@ -31,6 +34,7 @@ pub use self::planning::SupplierBills;
 use self::planning::{RunSelection, SupplierPlan, group_references};
 use self::records::RunRecord;
 pub use self::records::{RunState, RunSummary};
+use crate::bank_details::{ApprovalState, SupplierAccount};
 use crate::{ErrorCode, PageQuery, Service, ServiceError};
 
 /// The ledger takes a posted day five days after an announcement to have its money. This leaves two days for the
@@ -59,6 +63,10 @@ pub struct SelectedSupplier {
     pub trustline_id: TrustlineId,
     /// The most that it gets.
     pub max_amount: Amount,
+    /// The most that each bill gets, by number, as in a preview. Other bills get nothing. The default is any bill.
+    pub bills: Option<BTreeMap<String, Amount>>,
+    /// It gets nothing unless this is still its approved account.
+    pub bank_details: Option<BankDetails>,
 }
 
 /// What a run would pay now.
@@ -89,6 +97,9 @@ pub struct RunPayment {
     pub transfer: BankTransfer,
     /// What the log shows of it.
     pub state: PaymentState,
+    /// It is announced, and exceeds what its bills still owe, or its supplier's account has changed. Do not send it.
+    #[serde(default)]
+    pub is_outdated: bool,
 }
 
 /// A run with its transfers.
@@ -148,13 +159,9 @@ impl Service {
             }
         }
         let mut run = self.build_run(&request).await?;
-        let list_amounts =
-            |items: Vec<SelectedSupplier>| items.iter().map(|item| (item.trustline_id, item.max_amount)).collect();
-        let selection = RunSelection {
-            due_by: request.due_by,
-            max_amounts: request.suppliers.map(list_amounts),
-            ..RunSelection::default()
-        };
+        let suppliers =
+            request.suppliers.map(|items| Arc::new(items.into_iter().map(|item| (item.trustline_id, item)).collect()));
+        let selection = RunSelection { due_by: request.due_by, suppliers, ..RunSelection::default() };
         self.announce_payments(&mut run, &selection).await?;
         let transfers = self.read_transfers(&run).await?;
         let (kept, unsaved) = run.split_references(&transfers);
@@ -193,12 +200,14 @@ impl Service {
             payer,
             payment_count: 0,
             total: Amount::ZERO,
+            is_downloaded: false,
         };
         Ok(RunRecord { summary, request_id: request.request_id.clone(), targets: Vec::new() })
     }
 
     /// Gives each incomplete run the file of its saved announcements, once the logs show that it has no others. The
-    /// owner decides if the node was restored, or if a bill is no longer payable. The caller has started a plan.
+    /// owner decides if the node was restored, if a bill is no longer payable, or if the money would arrive too late for its
+    /// announcements. The caller has started a plan.
     async fn finish_interrupted_runs(self: &Arc<Self>) -> Result<(), ServiceError> {
         for mut run in self.read_runs().await?.into_iter().filter(|run| run.summary.state == RunState::Incomplete) {
             for _ in 0..MAX_IDLE_ROUNDS {
@@ -209,7 +218,9 @@ impl Service {
                     move |node: &Node| has_any_hold(node, &references).filter(|_| !is_restored_since(node, created_at));
                 let Some(has_hold) = self.engine.read_uncommitted(check_logs).await else { break };
                 if !has_hold {
-                    if self.are_payable(&run, &transfers).await? {
+                    let last_day = Offset::UTC.to_datetime(created_at).date() + MAX_EXECUTION_DAYS.days();
+                    let is_timely = transfers.is_empty() || self.get_firm_view().today <= last_day;
+                    if is_timely && self.are_payable(&run, &transfers).await? {
                         self.release_announcements(unsaved).await?;
                         self.save_file(&mut run, &transfers).await;
                     }
@@ -241,7 +252,12 @@ impl Service {
 
     /// Returns a page of the runs, newest first.
     pub async fn list_payment_runs(&self, page: PageQuery) -> Result<Page<RunSummary>, ServiceError> {
-        page.select_page(self.read_runs().await?.into_iter(), |run| run.summary)
+        let mut page = page.select_page(self.read_runs().await?.into_iter(), |run| run.summary)?;
+        for summary in page.items.iter_mut().filter(|summary| summary.state == RunState::Ready) {
+            // The recovery record may not have returned its payments yet.
+            summary.state = self.get_payment_run(&summary.id).await.map_or(summary.state, |run| run.summary.state);
+        }
+        Ok(page)
     }
 
     /// Returns the run with `id`.
@@ -250,35 +266,67 @@ impl Service {
         let mut views =
             self.read_selected_accounts(Some(transfers.iter().map(|item| item.peer.trustline_id).collect())).await;
         views.sort_by_key(|view| view.id);
+        let local_settings = self.local_settings.get();
         let read_states = move |ledger: &Reader| {
             let read_payment = |transfer: BankTransfer| {
-                let index = views.binary_search_by_key(&transfer.peer.trustline_id, |view| view.id).ok();
-                let state =
-                    index.map(|index| views[index].read(ledger, |log| log.get_payment_state(&transfer.reference)));
-                Ok(RunPayment { state: state.transpose()?.unwrap_or(PaymentState::Announced), transfer })
+                let Ok(index) = views.binary_search_by_key(&transfer.peer.trustline_id, |view| view.id) else {
+                    return Ok(RunPayment { transfer, state: PaymentState::Announced, is_outdated: false });
+                };
+                Ok(views[index].read(ledger, |log| {
+                    let state = log.get_payment_state(&transfer.reference);
+                    let is_outdated = state == PaymentState::Announced && {
+                        let account =
+                            SupplierAccount::new(transfer.peer.clone(), log.find_peer_bank_details(), &local_settings);
+                        account.state == ApprovalState::Changed
+                            || account.approved.is_some_and(|approved| approved != transfer.bank_details)
+                            || log.is_announcement_outdated(&transfer.reference)
+                    };
+                    RunPayment { transfer, state, is_outdated }
+                })?)
             };
             transfers.into_iter().map(read_payment).collect()
         };
-        Ok(PaymentRun { summary: run.summary, payments: self.read_ledger(read_states).await? })
+        let (mut summary, payments): (_, Vec<RunPayment>) = (run.summary, self.read_ledger(read_states).await?);
+        // The release of an announcement cancels its payment too.
+        let cancelled_count = payments.iter().filter(|payment| payment.state == PaymentState::Cancelled).count();
+        if summary.state == RunState::Ready && cancelled_count > 0 {
+            summary.state =
+                if cancelled_count < payments.len() { RunState::PartlyCancelled } else { RunState::Cancelled };
+        }
+        Ok(PaymentRun { summary, payments })
     }
 
     /// Returns the file of the run with `id`, which is the same each time. It is refused once a payment is cancelled,
-    /// because a set-off or a later run may pay those invoices.
-    pub async fn write_payment_file(&self, id: &str, format: PaymentFormat) -> Result<(String, Vec<u8>), ServiceError> {
+    /// because a set-off or a later run may pay those invoices, and its first download while one is outdated.
+    /// With `may_write`, it records the download.
+    pub async fn write_payment_file(
+        &self,
+        id: &str,
+        format: PaymentFormat,
+        may_write: bool,
+    ) -> Result<(String, Vec<u8>), ServiceError> {
         let PaymentRun { summary, payments } = self.get_payment_run(id).await?;
-        let RunSummary { id, state, created_at, execution_date, currency, payer, .. } = summary;
-        let has_cancellation = payments.iter().any(|payment| payment.state == PaymentState::Cancelled);
+        let RunSummary { id, state, created_at, execution_date, currency, payer, is_downloaded, .. } = summary;
         let (code, problem) = match state {
             RunState::Incomplete => (ErrorCode::Conflict, "is incomplete, and has no file"),
             RunState::Archived => (ErrorCode::NotFound, "is over 90 days old, and its file is deleted"),
-            _ if state != RunState::Ready || has_cancellation => {
+            RunState::PartlyCancelled | RunState::Cancelled => {
                 (ErrorCode::HoldEnded, "has a cancelled payment, so its file must not be sent; start a new run")
             }
             _ if self.may_lack_releases(&payments, created_at).await => (
                 ErrorCode::CatchingUp,
                 "may have been cancelled: this node was restored, and has not reached each supplier",
             ),
+            _ if !is_downloaded && payments.iter().any(|payment| payment.is_outdated) => (
+                ErrorCode::Conflict,
+                "pays a bill that is no longer owed in full, or an account that has changed, so its file must not be sent; \
+                 if your bank has not got it, cancel the run and start a new one",
+            ),
             _ => {
+                if may_write && !is_downloaded {
+                    let _guard = self.start_plan().await;
+                    self.save_download(&id).await?;
+                }
                 let name = format!("{id}.{}", if format == PaymentFormat::Xml { "xml" } else { "csv" });
                 let write_file = move || {
                     let payments = &Vec::from_iter(payments.into_iter().map(|payment| payment.transfer));

@@ -1,9 +1,11 @@
 //! Runs the planner of bills on each supplier.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
+use sinbrook_formats::bank_details::lacks_address;
 use sinbrook_protocol::ledger::{BankDetails, DocumentKind};
 use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
 use sinbrook_reconciliation::payments::{Bill, BillPlan, BillSelection, OmissionCause};
@@ -11,6 +13,7 @@ use sinbrook_reports::PeerReference;
 use sinbrook_store::database::Reader;
 use utoipa::ToSchema;
 
+use super::SelectedSupplier;
 use crate::bank_details::{ApprovalState, SupplierAccount};
 use crate::{Service, ServiceError};
 
@@ -22,6 +25,8 @@ pub struct SupplierBills {
     pub peer: PeerReference,
     /// The account that gets the money, if it is approved.
     pub bank_details: Option<BankDetails>,
+    /// Why the bank may reject a transfer to that account.
+    pub warning: Option<String>,
     /// What the run pays.
     #[serde(deserialize_with = "Amount::deserialize_total")]
     pub amount: Amount,
@@ -39,7 +44,7 @@ pub(super) struct RunSelection {
     pub references: References,
     pub released: References,
     /// If it is present, other suppliers get nothing.
-    pub max_amounts: Option<BTreeMap<TrustlineId, Amount>>,
+    pub suppliers: Option<Arc<BTreeMap<TrustlineId, SelectedSupplier>>>,
     pub is_finished: bool,
 }
 
@@ -66,7 +71,13 @@ impl SupplierPlan {
     pub fn into_bills(self) -> SupplierBills {
         let (SupplierAccount { peer, state, approved, .. }, bills) = (self.account, self.plan.bills);
         let amount = bills.iter().map(|bill| bill.amount).sum();
-        SupplierBills { peer, bank_details: approved.filter(|_| state == ApprovalState::Approved), amount, bills }
+        let bank_details = approved.filter(|_| state == ApprovalState::Approved);
+        let warning = (bank_details.as_ref().is_some_and(lacks_address) && amount > Amount::ZERO).then(|| {
+            "its account is outside the EEA and has no address, so your bank may reject the transfer; approve it with a \
+             town and a country"
+                .into()
+        });
+        SupplierBills { peer, bank_details, warning, amount, bills }
     }
 }
 
@@ -95,8 +106,11 @@ impl Service {
                 let is_online = online_links.contains_key(&view.link) && view.has_caught_up;
                 let is_waiting = (view.queued_documents.iter())
                     .any(|document| document.get_kind() == DocumentKind::Hold && references.contains(&document.number));
-                let max_amount = (selection.max_amounts.as_ref())
-                    .map_or(Amount(i64::MAX), |amounts| amounts.get(&view.id).copied().unwrap_or_default());
+                let selected = selection.suppliers.as_ref().and_then(|suppliers| suppliers.get(&view.id));
+                let default_amount = if selection.suppliers.is_some() { Amount::ZERO } else { Amount(i64::MAX) };
+                let max_amount = selected.map_or(default_amount, |selected| selected.max_amount);
+                let bill_amounts = selected.and_then(|selected| selected.bills.as_ref());
+                let seen_details = selected.and_then(|selected| selected.bank_details.as_ref());
                 let (account, plan) = view.read(ledger, |log| {
                     let account =
                         SupplierAccount::new(view.get_peer_reference(), log.find_peer_bank_details(), &local_settings);
@@ -106,19 +120,17 @@ impl Service {
                         }
                         ApprovalState::New | ApprovalState::Changed => Some(OmissionCause::UnapprovedBankDetails),
                         ApprovalState::Missing => Some(OmissionCause::NoBankDetails),
+                        ApprovalState::Approved
+                            if seen_details.is_some_and(|seen| Some(seen) != account.approved.as_ref()) =>
+                        {
+                            Some(OmissionCause::OtherBankDetails)
+                        }
                         ApprovalState::Approved if !is_online => Some(OmissionCause::Offline),
                         ApprovalState::Approved => online_links[&view.link].then_some(OmissionCause::QueuedAtSupplier),
                     };
                     let RunSelection { due_by, is_finished, .. } = selection;
-                    let selection = BillSelection {
-                        due_by,
-                        references,
-                        released,
-                        max_amount,
-                        bill_amounts: None,
-                        obstacle,
-                        is_finished,
-                    };
+                    let selection =
+                        BillSelection { due_by, references, released, max_amount, bill_amounts, obstacle, is_finished };
                     (account, log.plan_bills(&selection))
                 })?;
                 if !plan.bills.is_empty() {

@@ -66,6 +66,14 @@ pub struct RunSummary {
     /// Their sum.
     #[serde(deserialize_with = "Amount::deserialize_total")]
     pub total: Amount,
+    /// A login that may write has fetched its file. An old disk may not know that.
+    #[serde(default = "assume_download")]
+    pub is_downloaded: bool,
+}
+
+/// Release 0.5.0 has not recorded downloads.
+fn assume_download() -> bool {
+    true
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -162,6 +170,14 @@ impl Service {
             }
         }
         self.write_records(records).await;
+    }
+
+    /// Records that the file of the run with `id` has been fetched. The caller has started a plan.
+    pub(super) async fn save_download(&self, id: &str) -> Result<(), ServiceError> {
+        let (mut run, _) = self.read_run(id).await?;
+        run.summary.is_downloaded = true;
+        self.save_run(&run, &[]).await;
+        Ok(())
     }
 
     async fn write_records(&self, records: Vec<Record>) {

@@ -524,3 +524,90 @@ fn interrupted_run_gets_no_file_for_a_bill_that_is_paid_or_excluded_since() {
         assert_eq!((paid_amounts.get("M-1"), paid_amounts["M-2"]), (None, Amount(5_000)));
     }
 }
+
+fn read_account(payer: &TestNode) -> Value {
+    payer.client.list_all::<Value>("/v1/supplier-accounts", &[]).unwrap().remove(0)
+}
+
+fn state_account(payer: &TestNode, supplier: &TestNode, iban: &str) {
+    let old_revision = read_account(payer)["revision"].clone();
+    supplier.run_json(&["bank-details", "--iban", iban]);
+    wait_until("the details have arrived", || read_account(payer)["revision"] != old_revision);
+}
+
+#[test]
+fn owner_rejects_only_the_statement_that_it_has_seen() {
+    let (bakery, mill, id) = &launch_firms(TestNode::create("Bakery"));
+    state_account(bakery, mill, OTHER_IBAN);
+    let seen = read_account(bakery);
+    state_account(bakery, mill, "NL91ABNA0417164300");
+    let path = format!("/v1/trustlines/{id}/bank-details?revision={}", seen["revision"]);
+    assert_eq!(get_error(bakery.client.put::<Value>(&path, &seen["stated"])), (409, "conflict".into()), "bug 11308");
+    bakery.run_json(&["approve-account", "Mill", "--iban", IBAN, "--yes"]);
+    assert_eq!(read_account(bakery)["state"], "approved");
+    [OTHER_IBAN, "NL91ABNA0417164300"].into_iter().for_each(|iban| state_account(bakery, mill, iban));
+    assert_eq!(make_run(bakery), "0.00 UnapprovedBankDetails", "bug 10410");
+}
+
+#[test]
+fn pays_only_the_bills_and_the_account_of_its_preview() {
+    let (bakery, mill, id) = &launch_firms(TestNode::create("Bakery"));
+    let details = read_account(bakery)["approved"].clone();
+    let supplier =
+        json!({"trustline_id": id, "max_amount": "150", "bills": {"M-1": "100", "M-2": "50"}, "bank_details": details});
+    let request = json!({"due_by": format_day(0), "suppliers": [supplier]});
+    let make_selected_run = || describe_result(&bakery.client.post("/v1/payment-runs", &request).unwrap());
+    mill.run_json(&["invoice", "Bakery", "M-0", "500", "--due-date", &format_day(-40)]);
+    wait_for_agreement(bakery, mill, *id);
+    bakery.run_json(&["approve-account", "Mill", "--iban", OTHER_IBAN, "--yes"]);
+    assert_eq!(make_selected_run(), "0.00 OtherBankDetails");
+    bakery.run_json(&["approve-account", "Mill", "--yes"]);
+    assert_eq!(make_selected_run(), "150.00 NotSelected");
+    assert_eq!(Vec::from_iter(check_files(bakery).into_keys()), ["M-1", "M-2"], "bug 11304");
+}
+
+#[test]
+fn records_the_download_of_a_file_and_refuses_an_outdated_one() {
+    let (bakery, mill, id) = &launch_firms(TestNode::create("Bakery"));
+    let run = post_run(bakery).unwrap().run.unwrap();
+    assert!(!run.is_downloaded);
+    state_account(bakery, mill, OTHER_IBAN);
+    assert_eq!(get_error(read_file(bakery, &run.id)), (409, "conflict".into()), "bug 11309");
+    bakery.run_json(&["approve-account", "Mill", "--iban", IBAN, "--holder", "Mill & Söhne", "--yes"]);
+    let content = read_file(bakery, &run.id).unwrap();
+    assert!(list_ready_runs(bakery)[0].summary.is_downloaded, "bug 11313");
+    mill.run_json(&["credit-note", "Bakery", "N-1", "20", "--invoice", "M-1"]);
+    wait_for_agreement(bakery, mill, *id);
+    assert!(list_ready_runs(bakery)[0].payments[0].is_outdated, "bug 11309");
+    assert_eq!(read_file(bakery, &run.id).unwrap(), content);
+    bakery.run_json(&["release", "Mill", &format!("{}00001", run.id)]);
+    assert_eq!(list_field(bakery, "/v1/payment-runs", "state")[0], "cancelled", "bug 11305");
+}
+
+#[test]
+fn answer_all_keeps_a_typed_invoice_of_a_later_customer_out_of_its_runs() {
+    let (bakery, mill) = (TestNode::launch("Bakery"), TestNode::launch("Mill"));
+    let cafe = TestNode::launch("Cafe");
+    open_trustline(&cafe, &mill);
+    let path = get_path(&mill, "sales.csv");
+    fs::write(&path, format!("Customer,Invoice Number,Invoice Date,Total\nCafe,C-1,{},5.00\n", format_day(0))).unwrap();
+    mill.run_json(&["import", &path, "--collected-customers", "all"]);
+    let (bakery, ..) = &add_bills(bakery, mill);
+    assert_eq!(make_run(bakery), "0.00 Excluded");
+}
+
+#[test]
+fn lists_overdue_amounts_that_runs_leave_out_with_a_command_that_ends_them() {
+    let (bakery, mill, id) = &launch_firms(TestNode::create("Bakery"));
+    let list_items = || bakery.client.list_all::<Value>("/v1/attention", &[("kind", "unpaid_bills")]).unwrap();
+    bakery.run_json(&["dispute", "Mill", "D-2", "--invoice", "M-2", "--amount", "10"]);
+    assert_eq!(list_items(), Vec::<Value>::new());
+    mill.run_json(&["exclude", "Bakery", "M-1"]);
+    wait_for_agreement(bakery, mill, *id);
+    let item = list_items().remove(0);
+    assert_eq!([&item["number"], &item["amount"]], ["M-1", "100.00"]);
+    assert!(item["message"].as_str().unwrap().contains("exclude CUSTOMER \"M-1\" --release"), "{item}");
+    mill.run_json(&["exclude", "Bakery", "M-1", "--release"]);
+    wait_for_agreement(bakery, mill, *id);
+    assert_eq!((make_run(bakery), list_items()), ("140.00 Disputed".into(), Vec::new()));
+}

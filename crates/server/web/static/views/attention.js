@@ -41,7 +41,8 @@ function createItemButton({ kind, trustline_id }) {
   if (kind === "outdated_source") return createWriteButton("Import", () => location.assign("#/import"));
   if (kind === "failed_connector")
     return isOwner() && createButton("Review", () => location.assign("#/import/connector"));
-  if (kind === "changed_bank_details") return createButton("Review", () => location.assign("#/pay"));
+  if (["changed_bank_details", "unsent_payment_run", "unpaid_bills"].includes(kind))
+    return createButton("Review", () => location.assign("#/pay"));
   if (!trustline_id) return false;
   if (kind === "unproven_invoices") return createAcceptanceButton(trustline_id);
   if (kind === "over_limit") return createLimitsButton(trustline_id);

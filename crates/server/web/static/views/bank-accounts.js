@@ -46,21 +46,26 @@ export function formatBankDetails(details) {
 /** @param {Partial<BankDetails> | null} [details] */
 const listFields = (details) => DETAIL_FIELDS.map((field) => ({ ...field, value: details?.[field.name] }));
 
-/** @param {SupplierAccount} account */
-function listAccountButtons(account) {
-  const { trustline_id, state, stated, approved, peer_name } = account;
+/**
+ * @param {SupplierAccount} account
+ * @param {() => void} onApproval
+ */
+function listAccountButtons(account, onApproval) {
+  const { trustline_id, state, stated, approved, peer_name, revision } = account;
   const approve = async (/** @type {object} */ details) => {
-    await sendJson("PUT", `/v1/trustlines/${trustline_id}/bank-details`, details);
+    await sendJson("PUT", `/v1/trustlines/${trustline_id}/bank-details`, details, { revision: String(revision) });
+    onApproval();
     showToast("saved", `Payments to ${formatFirm(account)} go to this account.`);
   };
   const content = { title: `Bank account of ${formatFirm(account)}`, note: FRAUD_NOTE, submitLabel: "Approve" };
   const details = createFacts({ "Stated now": formatBankDetails(stated), "Until now": formatBankDetails(approved) });
-  const fields = [...listFields(approved ?? { holder: peer_name }), CONFIRMATION_FIELD];
+  // After a change, the old account in the fields would reject the new one without a keystroke.
+  const fields = [...listFields(state === "approved" ? approved : { holder: peer_name }), CONFIRMATION_FIELD];
   return [
     stated &&
       state !== "approved" &&
       createOwnerFormButton("Approve", { ...content, details, fields: [CONFIRMATION_FIELD] }, () => approve(stated)),
-    createOwnerFormButton("Enter", { ...content, fields }, approve),
+    createOwnerFormButton("Enter", { ...content, details, fields }, approve),
   ];
 }
 
@@ -75,8 +80,11 @@ const ACCOUNT_COLUMNS = [
   },
 ];
 
-/** Shows up to one page of first accounts, and approves exactly those. */
-async function openBulkApproval() {
+/**
+ * Shows up to one page of first accounts, and approves exactly those.
+ * @param {() => void} onApproval
+ */
+async function openBulkApproval(onApproval) {
   /** @type {import("../api.js").Page<SupplierAccount>} */
   const { items: accounts } = await getJson("/v1/supplier-accounts", { state: "new", limit: MAX_PAGE_SIZE });
   if (accounts.length === 0) return showToast("unchanged", "No first account awaits approval.");
@@ -88,9 +96,14 @@ async function openBulkApproval() {
     submitLabel: "Approve",
   };
   openFormDialog(content, async () => {
-    const items = accounts.map(({ trustline_id, stated }) => ({ trustline_id, bank_details: stated }));
+    const items = accounts.map(({ trustline_id, stated, revision }) => ({
+      trustline_id,
+      bank_details: stated,
+      revision,
+    }));
     /** @type {{items: {error?: import("#api").ErrorDetail}[]}} */
     const results = await sendJson("POST", "/v1/supplier-accounts/batch", { items });
+    onApproval();
     const errors = results.items.flatMap(({ error }, index) =>
       error ? `${formatFirm(accounts[index])}: ${error.message}` : [],
     );
@@ -98,15 +111,21 @@ async function openBulkApproval() {
   });
 }
 
-export function createSupplierAccountsCard() {
+/** @param {() => void} onApproval */
+export function createSupplierAccountsCard(onApproval) {
   const list = createList({
     load: createApiLoader("/v1/supplier-accounts"),
-    columns: [...ACCOUNT_COLUMNS, createButtonColumn(listAccountButtons)],
+    columns: [...ACCOUNT_COLUMNS, createButtonColumn((account) => listAccountButtons(account, onApproval))],
     emptyText: "No firm has invoiced you or stated an account.",
     filters: { state: { "": "All states", changed: "Changed", new: "New", missing: "Missing", approved: "Approved" } },
   });
   const note = createNote("A run pays only to an account that an owner has approved.");
-  const button = isOwner() && createBox("buttons", createOwnerActionButton("Approve all new", openBulkApproval));
+  const button =
+    isOwner() &&
+    createBox(
+      "buttons",
+      createOwnerActionButton("Approve all new", () => openBulkApproval(onApproval)),
+    );
   return createCard("Suppliers' bank accounts", note, button, list);
 }
 

@@ -7,6 +7,7 @@ import {
   createForm,
   createFormButton,
   createTaskButton,
+  openFormDialog,
   openInfoDialog,
 } from "../components/form.js";
 import {
@@ -87,7 +88,12 @@ function createSupplierList(suppliers, ...otherColumns) {
     columns: [
       ...listFirmColumns(),
       { title: "Bills", style: "prose", render: createBillLines },
-      { title: "Account", style: "prose", render: ({ bank_details }) => formatBankDetails(bank_details) },
+      {
+        title: "Account",
+        style: "prose",
+        render: ({ bank_details, warning }) =>
+          createBox("", formatBankDetails(bank_details), warning && createBox("omission", `Warning: ${warning}.`)),
+      },
       {
         title: "Left out",
         style: "number",
@@ -120,6 +126,25 @@ function createFigures(label, suppliers) {
 const downloadRun = (id, format) => downloadFile("GET", `/v1/payment-runs/${id}/file`, { format });
 
 /**
+ * Downloads the file of an earlier run, and asks first if one of its payments is outdated.
+ * @param {string} id
+ * @param {string} format
+ */
+async function downloadEarlierRun(id, format) {
+  /** @type {import("#api").PaymentRun} */
+  const { payments } = await getJson(`/v1/payment-runs/${id}`);
+  const firms = payments.filter(({ is_outdated }) => is_outdated).map(formatFirm);
+  if (firms.length === 0) return downloadRun(id, format);
+  const content = {
+    title: `Run ${id} is outdated`,
+    note: `The bills or the account of ${firms.join(", ")} have changed. If your bank has not got this file, cancel the run and start a new one.`,
+    fields: /** @type {Field[]} */ ([{ name: "unsent", type: "confirmation", label: "I will not send this copy" }]),
+    submitLabel: "Download a copy",
+  };
+  openFormDialog(content, () => downloadRun(id, format));
+}
+
+/**
  * Returns the preview, whose amounts bound the run. It is not refreshed, so that they stay the ones that the user has read.
  * @param {string} due_by
  * @param {SupplierBills[]} suppliers
@@ -140,7 +165,12 @@ function listPreviewNodes(due_by, suppliers, show) {
   };
   const request_id = generateRequestId();
   const makeRun = async (/** @type {Values} */ { execution_date, format }) => {
-    const selection = listSelected().map(({ trustline_id, amount }) => ({ trustline_id, max_amount: amount }));
+    const selection = listSelected().map(({ trustline_id, amount, bills, bank_details }) => ({
+      trustline_id,
+      max_amount: amount,
+      bills: Object.fromEntries(bills.map((bill) => [bill.number, bill.amount])),
+      bank_details,
+    }));
     /** @type {import("#api").RunResult} */
     const result = await sendJson("POST", "/v1/payment-runs", {
       due_by,
@@ -175,28 +205,42 @@ function listPreviewNodes(due_by, suppliers, show) {
   ];
 }
 
+/** Returns the card, and a function that replaces its content by a current preview. */
 function createDueBillsCard() {
   const output = createBox("form", createBox("empty", "Loading…"));
   const show = (/** @type {import("../dom.js").Child[]} */ ...children) => replaceChildren(output, ...children);
-  const loadPreview = async (/** @type {Values} */ { due_by }) => {
+  let [due_by, loadCount] = [formatDay(DEFAULT_DUE_DAYS), 0];
+  const loadPreview = async () => {
+    const loadIndex = ++loadCount;
     /** @type {import("#api").RunPreview} */
     const { suppliers } = await getJson("/v1/due-bills", { due_by });
-    show(...listPreviewNodes(due_by, suppliers, show));
+    if (loadIndex === loadCount) show(...listPreviewNodes(due_by, suppliers, show));
   };
-  const due_by = formatDay(DEFAULT_DUE_DAYS);
+  const reloadPreview = () => {
+    show(createBox("empty", "Loading…"));
+    loadPreview().catch((error) => show(createErrorMessage(error)));
+  };
   const form = createForm([{ name: "due_by", type: "date", value: due_by }], "Show bills", loadPreview);
-  loadPreview({ due_by }).catch((error) => show(createErrorMessage(error)));
-  return createCard("Due bills", createBox("inline-form", form), output);
+  form.addEventListener("input", ({ target }) => {
+    due_by = /** @type {HTMLInputElement} */ (target).value;
+    loadCount++;
+    show(createBox("empty", "Press “Show bills” for this day."));
+  });
+  reloadPreview();
+  return { card: createCard("Due bills", createBox("inline-form", form), output), reloadPreview };
 }
 
 /**
  * @param {string} id
+ * @param {() => void} onCancellation
  * @param {string} [reference] One payment, in place of all.
  */
-function createCancelButton(id, reference) {
+function createCancelButton(id, onCancellation, reference) {
+  const otherPayments =
+    " Its other payments stay announced, so cancel the whole run if your bank has not got the file.";
   const content = {
     title: reference ? `Cancel payment ${reference}` : `Cancel run ${id}`,
-    note: "Its bills can then be set off, or paid by another run. The file of this run must not be sent any more.",
+    note: `Its bills can then be set off, or paid by another run. The file of this run must not be sent any more.${reference ? otherPayments : ""}`,
     fields: /** @type {Field[]} */ ([
       { name: "unsent", type: "confirmation", label: "The bank has not paid this, and will not" },
     ]),
@@ -204,13 +248,20 @@ function createCancelButton(id, reference) {
   };
   return createFormButton(reference ? "Cancel payment" : "Cancel run", content, async () => {
     await sendJson("POST", `/v1/payment-runs/${id}/cancel`, { references: reference && [reference] });
-    showToast("withdrawn", `${reference ?? id} is cancelled.`);
+    showToast(
+      "withdrawn",
+      `${reference ?? id} is cancelled. Its bills are free once the supplier's node has saved that.`,
+    );
+    onCancellation();
     for (const dialog of document.querySelectorAll("dialog")) dialog.close();
   });
 }
 
-/** @param {string} id */
-async function showPayments(id) {
+/**
+ * @param {string} id
+ * @param {() => void} onCancellation
+ */
+async function showPayments(id, onCancellation) {
   /** @type {import("#api").PaymentRun} */
   const { payments } = await getJson(`/v1/payment-runs/${id}`);
   /** @type {Column<RunPayment>[]} */
@@ -219,7 +270,9 @@ async function showPayments(id) {
     { title: "Reference", render: ({ reference }) => reference },
     STATE_COLUMN,
     createAmountColumn("Amount", "amount"),
-    createButtonColumn(({ state, reference }) => [state === "announced" && createCancelButton(id, reference)]),
+    createButtonColumn(({ state, reference }) => [
+      state === "announced" && createCancelButton(id, onCancellation, reference),
+    ]),
   ];
   const list = createArrayList(payments, (item) => [formatFirm(item), item.reference], {
     columns,
@@ -228,32 +281,42 @@ async function showPayments(id) {
   openInfoDialog(`Run ${id}`, [list]);
 }
 
-/** @type {Column<RunSummary>[]} */
-const RUN_COLUMNS = [
+/** @type {(onCancellation: () => void) => Column<RunSummary>[]} */
+const listRunColumns = (onCancellation) => [
   { title: "Run", style: "nowrap", render: ({ id }) => id },
   { title: "Made", render: ({ created_at }) => formatTime(created_at) },
+  {
+    title: "File",
+    render: ({ state, is_downloaded }) =>
+      state === "ready" && (is_downloaded ? "Downloaded" : createBox("omission", "Not downloaded")),
+  },
   STATE_COLUMN,
   createAmountColumn("Total", "total"),
   createButtonColumn(({ id, state, payment_count }) => [
     ...["xml", "csv"].map(
-      (format) => state === "ready" && createActionButton(format.toUpperCase(), () => downloadRun(id, format)),
+      (format) => state === "ready" && createActionButton(format.toUpperCase(), () => downloadEarlierRun(id, format)),
     ),
-    payment_count > 0 && state !== "archived" && createTaskButton("Payments", () => showPayments(id)),
-    !["cancelled", "archived"].includes(state) && createCancelButton(id),
+    payment_count > 0 && state !== "archived" && createTaskButton("Payments", () => showPayments(id, onCancellation)),
+    !["cancelled", "archived"].includes(state) && createCancelButton(id, onCancellation),
   ]),
 ];
 
 export function createPaymentRunView() {
-  const runs = createList({ load: createApiLoader("/v1/payment-runs"), columns: RUN_COLUMNS, hasToolbar: false });
+  const { card, reloadPreview } = createDueBillsCard();
+  const runs = createList({
+    load: createApiLoader("/v1/payment-runs"),
+    columns: listRunColumns(reloadPreview),
+    hasToolbar: false,
+  });
   return [
     createPageHeading("Payment run"),
-    createDueBillsCard(),
+    card,
     createCard(
       "Earlier runs",
       createNote("A run stays ready after the bank has paid it. Send each file only once."),
       runs,
     ),
-    createSupplierAccountsCard(),
+    createSupplierAccountsCard(reloadPreview),
     createOwnAccountCard(),
   ];
 }

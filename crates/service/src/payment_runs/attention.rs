@@ -1,0 +1,136 @@
+//! What payment runs leave unpaid, for the attention list.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jiff::{SignedDuration, ToSpan};
+use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
+use sinbrook_protocol::Amount;
+use sinbrook_reconciliation::payments::{BillPlan, OmissionCause};
+use sinbrook_reports::attention::{AttentionFilter, AttentionKind, PaymentProblem};
+
+use super::planning::RunSelection;
+use super::{RunState, RunSummary};
+use crate::{Service, ServiceError};
+
+/// An announcement is ordinary for this long, because the supplier books its bank statement weekly.
+const CONFIRMATION_DAYS: i32 = 12;
+/// A younger run may be in progress.
+const MIN_RUN_AGE: SignedDuration = SignedDuration::from_mins(1);
+
+impl Service {
+    /// Returns the overdue amounts that a run would leave out, and the runs whose files nobody has fetched.
+    pub(crate) async fn list_payment_problems(
+        &self,
+        filter: &AttentionFilter,
+    ) -> Result<Vec<PaymentProblem>, ServiceError> {
+        let mut problems = Vec::new();
+        // A firm without an account makes no runs.
+        if self.local_settings.get().bank_details.is_none() {
+            return Ok(problems);
+        }
+        let now = to_timestamp(read_wall_clock());
+        for run in self.read_runs().await?.iter().filter(|run| run.summary.created_at + MIN_RUN_AGE < now) {
+            problems.extend(describe_run(&run.summary).map(|message| PaymentProblem {
+                kind: AttentionKind::UnsentPaymentRun,
+                trustline_id: None,
+                number: run.summary.id.clone(),
+                amount: run.summary.total,
+                message,
+            }));
+        }
+        if filter.kind.is_some_and(|kind| kind != AttentionKind::UnpaidBills) {
+            return Ok(problems);
+        }
+        let (today, ids) = (self.get_firm_view().today, filter.trustline_id.map(|id| BTreeSet::from([id])));
+        let selection = RunSelection { due_by: today - 1.day(), ..RunSelection::default() };
+        for supplier in self.plan_suppliers(selection, ids).await? {
+            let (peer, BillPlan { bills, oldest_announcement, .. }) = (supplier.account.peer, supplier.plan);
+            let old_reference = oldest_announcement.filter(|(_, day)| *day + CONFIRMATION_DAYS.days() < today);
+            let mut parts = BTreeMap::new();
+            for (bill, part) in bills.iter().flat_map(|bill| bill.left_out.iter().map(move |part| (bill, part))) {
+                parts.entry(part.cause).or_insert((&bill.number, Amount::ZERO)).1 += part.amount;
+            }
+            for (cause, (number, amount)) in parts {
+                let reference = old_reference.as_ref().map(|(reference, _)| reference.as_str());
+                let Some(remedy) = describe_remedy(cause, &format!("{:?}", peer.peer_name), number, reference) else {
+                    continue;
+                };
+                let message = format!(
+                    "Payment runs leave out {amount} of the overdue bills of {}, such as {number}: {cause}. {remedy}",
+                    peer.peer_name
+                );
+                let (kind, trustline_id) = (AttentionKind::UnpaidBills, Some(peer.trustline_id));
+                problems.push(PaymentProblem { kind, trustline_id, number: number.clone(), amount, message });
+            }
+        }
+        Ok(problems)
+    }
+}
+
+/// Returns what the owner must do about `run`, if its bills are announced and no bank can have its file.
+fn describe_run(RunSummary { id, state, is_downloaded, .. }: &RunSummary) -> Option<String> {
+    let cancellation =
+        format!("If your bank has not got a file of it, `sinbrook cancel-payment {id}` frees its bills.");
+    Some(match state {
+        RunState::Incomplete => format!(
+            "Payment run {id} was interrupted. The next run finishes it within 3 days, if its suppliers are online, its bills \
+             are unchanged and this node was not restored. {cancellation}"
+        ),
+        RunState::Ready if !is_downloaded => {
+            format!(
+                "This node knows of no download of payment run {id}. `sinbrook payment-file {id}` writes its file; send it only once. {cancellation}"
+            )
+        }
+        RunState::PartlyCancelled if !is_downloaded => {
+            format!("Payment run {id} has no valid file, and its other payments are still announced. {cancellation}")
+        }
+        _ => return None,
+    })
+}
+
+/// Returns what ends `cause` for the bill `number` of `peer`, or `None` if it ends by itself or has an item of its own.
+/// `old_reference` is that of an announcement that the supplier should have confirmed.
+fn describe_remedy(cause: OmissionCause, peer: &str, number: &str, old_reference: Option<&str>) -> Option<String> {
+    use OmissionCause::*;
+    let manual_payment = format!("`sinbrook announce-payment {peer} REFERENCE --invoice {number:?} --amount AMOUNT`");
+    let payables = "`sinbrook import --side payables --complete`";
+    Some(match cause {
+        Announced | ExcessAnnouncement => {
+            let reference = old_reference?;
+            format!(
+                "Ask the supplier to confirm {reference}. If it was not sent, or the supplier has booked it already, run \
+                 `sinbrook release {peer} {reference:?}`."
+            )
+        }
+        Disputed | ExcessDispute => format!(
+            "`sinbrook holds` lists the disputes. Once one is settled, also by a credit note, its author ends it: `sinbrook \
+             release {peer} NUMBER`."
+        ),
+        AwaitingApproval => format!("If it is right, run `sinbrook approve {peer} {number:?}`."),
+        Excluded | Unreleased => {
+            format!(
+                "If you are to pay it by transfer, the supplier must run `sinbrook exclude CUSTOMER {number:?} --release`."
+            )
+        }
+        Reduced => "The supplier's next complete export or posted day ends that.".into(),
+        Unconfirmed => format!("If it is unpaid, import your payables with {payables}."),
+        NotPayable => format!(
+            "If it is unpaid, correct your payables, and import them with {payables}. After a failed transfer, `sinbrook \
+             approve {peer} {number:?}` does it too."
+        ),
+        PendingCredit => {
+            "`sinbrook transfers --all` lists the reports. Once one is booked or has failed, its author ends \
+            it: `sinbrook resolve-transfer ID dismiss`."
+                .into()
+        }
+        ShortConfirmation => format!("Ask for a credit note, or pay the difference yourself after {manual_payment}."),
+        Credit => {
+            "Both firms should apply that credit to these bills in their books, and import their open items.".into()
+        }
+        StalledLift => format!("`sinbrook limit {peer} --granted-limit AMOUNT` grants that limit."),
+        NoBankDetails => format!("Enter them with `sinbrook approve-account {peer} --iban IBAN`."),
+        UnapprovedBankDetails => format!("Check them with the supplier, and run `sinbrook approve-account {peer}`."),
+        OtherCurrency => format!("Pay it yourself after {manual_payment}."),
+        OpenLift | NotSelected | OtherBankDetails | Offline | QueuedAtSupplier | NotAnnounced => return None,
+    })
+}
