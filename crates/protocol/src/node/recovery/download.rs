@@ -385,10 +385,13 @@ impl Node {
             record,
             log_counts,
             has_foreign_logs,
-            recent_parts,
-            heads,
+            mut recent_parts,
+            mut heads,
             ..
         } = download;
+        // They were read before the logs, and so perhaps before their peer had connected.
+        recent_parts.retain(|(link, _)| !self.ignores_log(*link));
+        heads.retain(|link, _| !self.ignores_log(*link));
         for (link, part) in recent_parts {
             // The next snapshot replaces those of another log.
             let _is_same_log = self.import_entries(now, link, part);
