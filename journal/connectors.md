@@ -29,7 +29,7 @@ and a set-off's line counts for the invoice that it names before the link exists
 | Yesterday | Wrong whenever the bank is not booked daily |
 | An attested delay alone | It keeps attesting while the bookkeeper is away |
 | The last line on a bank account | Wrong. A firm books its own transfers before it sees the statement |
-| The earlier of the delay and the day before the last receipt | Chosen. A receipt is known only from a statement. It does not prove that a second bank account is booked, so the delay stays an attestation |
+| The earlier of the delay and the day before the last receipt | Chosen. A receipt is known only from a statement. It is [taken for each bank account](connector-matching.md#evidence-for-the-posted-day), and the delay stays an attestation |
 
 P thus lags, and a statement closes omitted invoices only up to P. So recently paid invoices are listed with zero.
 
@@ -40,7 +40,7 @@ P thus lags, and a statement closes omitted invoices only up to P. So recently p
 | A report of the clearing account beside the open items | Two files are two states, and each program lays reversals out differently |
 | Turns: no import between writing a file of set-offs and the first export of a day after its move to `booked` | Chosen. The time of the move is the modification time of `booked`, by the clock that dates the exports, so the node stores nothing |
 
-The day in the file's name makes a copied old file harmless. A cut at a row's end cannot be detected without the exporter's help.
+The day in the file's name makes a copied old file harmless. A cut at a row's end is [detected only in part](connector-matching.md#cut-exports).
 
 ## Credentials
 Local settings go into backups and to the holders, so the settings are a private file. It has no progress, so losing it costs one new set-up.

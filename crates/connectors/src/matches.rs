@@ -53,7 +53,10 @@ impl<P: Clone + Default + PartialEq> Matches<P> {
         // The import refuses an invoice in another currency, but a set-off must not be booked beside it.
         files.iter_mut().flat_map(|file| &mut file.items).for_each(|item| item.currency = None);
         let (mut row_matches, mut matches) = (matcher(&files)?, Self::default());
-        row_matches.sort_by_key(|item| (!item.has_set_off, !item.has_code, item.row));
+        let dates = HashMap::<_, _>::from_iter(
+            files.iter().flat_map(|file| &file.items).map(|item| (item.row, item.issue_date)),
+        );
+        row_matches.sort_by_key(|item| (!item.has_set_off, !item.has_code, dates.get(&Some(item.row)), item.row));
         for RowMatch { row, side, trustline_id, number, .. } in row_matches {
             let direction = if side == FileSide::Receivables { Direction::Receivable } else { Direction::Payable };
             let (key, party) = ((format_notice_number(trustline_id, ""), direction as u8), get_party(row as usize));
@@ -76,7 +79,7 @@ impl<P: Clone + Default + PartialEq> Matches<P> {
     }
 
     /// Returns the rows of the document that a line of the set-off `reference` names as `number`. If numbers restart each
-    /// year there can be several, of which those with a set-off come first.
+    /// year there can be several, of which those with a set-off come first, and then the oldest.
     pub fn find_rows(&self, reference: &str, direction: Direction, number: &str) -> &[usize] {
         self.rows.get(&(get_account_key(reference, direction), get_number_key(number))).map_or(&[], Vec::as_slice)
     }

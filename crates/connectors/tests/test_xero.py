@@ -517,3 +517,13 @@ def test_books_a_month_with_a_removal_and_an_outage(pair: Pair) -> None:
         elif index != 9:
             pair.check_books()
     assert pair.get_balance() == Decimal("695.65")
+
+
+def test_books_on_the_invoice_of_the_right_year(pair: Pair) -> None:
+    books = pair.xero.books
+    old_invoice = books.add_document("ACCREC", "Bakery", "M-1", 500, pair.network.today - timedelta(days=400))
+    assert pair.mill.run_connector()["error"] is None
+    pair.mill.run_command("exclude", "Bakery", f"M-1 ({old_invoice['Date'].year})")
+    pair.set_off_bill("B-1", "300")
+    assert pair.mill.run_connector()["error"] is None
+    assert [books.records["Invoices"][0]["AmountDue"], old_invoice["AmountDue"]] == [700, 500]
