@@ -1,4 +1,3 @@
-# Expected failure: bug 12007
 """Each firm of a loop has once been restored by its holders, and has caught up with all partners. One then crashes in a lift, with its disk intact,
 while a partner outside the loop is off. The loop reconnects, but the lift stays open. The control has no earlier restore."""
 

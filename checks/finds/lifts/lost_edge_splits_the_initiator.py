@@ -1,5 +1,4 @@
-# Expected failure: bug 9606
-"""Known (9606). Both ends of one edge and the initiator return with directory copies from before a lift, within a minute. Only node 1 has
+"""Both ends of one edge and the initiator return with directory copies from before a lift, within a minute. Only node 1 has
 got the secret. The initiator, which is at neither end of the lost edge, loses 1,000.00."""
 
 import shutil

@@ -1,4 +1,3 @@
-# Expected failure: bug 9601
 # Not in CI: its trigger depends on timing
 """Known (9601). A busy sequencer sleeps for two days during a stalled lift and books the unlock entry on waking. Its follower restarts with a
 clock that is years behind, and the trustline saves nothing until that clock is corrected."""

@@ -29,6 +29,9 @@ pub enum Signal {
     /// Upstream: an abort was requested, and a failure downstream delays the answer. This is no verdict, because a
     /// dishonest node may have requested the abort while the rest of the loop commits.
     Unlock,
+    /// Downstream: a poll that node 1 has started for a recovered lift. Another instance of that node may have committed,
+    /// so it unlocks nothing.
+    RecoveredPoll,
 }
 
 impl Signal {
@@ -37,7 +40,7 @@ impl Signal {
         match self {
             Self::Reveal(secret) => Some(secret),
             Self::Decided(verdict, _) => verdict.get_secret(),
-            Self::Poll | Self::Cancel | Self::Shutdown | Self::Unlock => None,
+            Self::Poll | Self::RecoveredPoll | Self::Cancel | Self::Shutdown | Self::Unlock => None,
         }
     }
 }
@@ -146,7 +149,12 @@ impl Lift {
             // This is no verdict, because an earlier run may have forwarded the reservation.
             Upstream if self.is_cancelled() && self.is_unforwarded() => Some(Signal::Decided(Verdict::Abort, None)),
             Upstream if self.is_unlocked => Some(Signal::Unlock),
-            Upstream if is_initiator || !self.knows_downstream() => self.is_recovered().then_some(Signal::Poll),
+            // Node 1 may have a reveal that this disk has lost, and a lost edge hides its commit from the last node.
+            Upstream if is_initiator => {
+                let has_heard_first_node = has_caught_up[Downstream as usize] || self.is_unforwarded();
+                (self.is_recovered() && has_heard_first_node).then_some(Signal::Poll)
+            }
+            Upstream if !self.knows_downstream() => self.is_recovered().then_some(Signal::Poll),
             Upstream => self.is_stalled.then_some(Signal::Poll),
             // An initiator cannot have revealed without that edge, and an intermediary forgets it only after a refused offer.
             Downstream if self.lacks_upstream => Some(Signal::Cancel),
@@ -154,7 +162,9 @@ impl Lift {
             Downstream if self.is_cancelled() => Some(Signal::Cancel),
             Downstream => {
                 let starts_poll = self.record.schedule.is_first() && !self.is_reveal_in_time(now);
-                (has_caught_up == [true; 2] && (starts_poll || self.has_peer_polled(Upstream))).then_some(Signal::Poll)
+                let is_recovered = (starts_poll && self.is_recovered()) || self.has_recovered_poll();
+                let poll = if is_recovered { Signal::RecoveredPoll } else { Signal::Poll };
+                (has_caught_up == [true; 2] && (starts_poll || self.has_peer_polled(Upstream))).then_some(poll)
             }
         }
     }
@@ -164,7 +174,7 @@ impl Lift {
         // An earlier run of the last node may have committed, so its recovered lift takes no poll for a cancel.
         let cannot_commit = match self.is_recovered() {
             true => self.is_cancelled() || (self.is_new_in_this_run && self.is_unforwarded()),
-            false => self.is_abort_requested(),
+            false => self.is_abort_requested() && !self.has_recovered_poll(),
         };
         let is_waiting =
             cannot_commit && self.record.verdict.is_none() && !self.is_unlocked && !self.record.schedule.is_initiator();
@@ -242,7 +252,11 @@ impl Lift {
     }
 
     fn has_peer_polled(&self, direction: Direction) -> bool {
-        self.get_peer_signal(direction) == Some(Signal::Poll)
+        matches!(self.get_peer_signal(direction), Some(Signal::Poll | Signal::RecoveredPoll))
+    }
+
+    fn has_recovered_poll(&self) -> bool {
+        self.get_peer_signal(Upstream) == Some(Signal::RecoveredPoll)
     }
 
     pub fn has_peer_aborted(&self, direction: Direction) -> bool {

@@ -40,7 +40,7 @@ impl Replica {
         if !self.is_supported(&operation) {
             return Err(Rejection::Invalid("the entry needs a later ledger version than the connection has".into()));
         }
-        self.append_deferred_settles(clocks, effects);
+        self.append_deferred_entries(clocks, effects);
         self.upgrade_log(clocks, effects);
         self.update_set_off_pause(clocks, effects);
         let is_invoice =

@@ -3,7 +3,7 @@
 //! The node decides how long they wait. To the peer, each is the same as a slow link.
 
 use super::{Clocks, Phase, Replica};
-use crate::{Amount, Applied, Effects, Entry, Head, Operation, Origin, Outcome, Settle, Side};
+use crate::{Amount, Applied, Effects, Entry, Head, LiftId, Operation, Origin, Outcome, Settle, Side};
 
 /// A follower acknowledges this many entries at once, so that the sequencer's window stays open.
 const MAX_DEFERRED_ENTRIES: u64 = 128;
@@ -36,6 +36,8 @@ impl Urgency {
 pub(super) struct Deferral {
     /// The sequencer's `settle` entries, which precede its next entry.
     settles: Vec<Settle>,
+    /// The same for its `unlock` entries.
+    unlocks: Vec<LiftId>,
     /// The follower's entries since the connection has synced that it has not acknowledged, oldest first.
     urgencies: Vec<Urgency>,
 }
@@ -47,21 +49,30 @@ impl Replica {
     }
 
     /// Keeps `settle`, which ends a [`Self::find_unsettled_reservation`], until the next entry on this connection, or
-    /// [`Self::append_deferred_settles`].
+    /// [`Self::append_deferred_entries`].
     pub fn defer_settle(&mut self, settle: Settle) {
         self.deferral.settles.retain(|other| other.lift_id != settle.lift_id);
         self.deferral.settles.push(settle);
     }
 
-    /// Returns whether [`Self::append_deferred_settles`] has work.
-    pub fn has_deferred_settles(&self) -> bool {
-        !self.deferral.settles.is_empty()
+    /// As the sequencer of a synced trustline, does the same with an [`Operation::Unlock`] of a locked reservation.
+    pub fn defer_unlock(&mut self, lift_id: LiftId) {
+        let is_locked = self.get_latest_state().find_reservation(lift_id).is_some_and(|open| !open.is_unlocked);
+        if self.side == Side::Sequencer && self.is_synced() && is_locked && !self.deferral.unlocks.contains(&lift_id) {
+            self.deferral.unlocks.push(lift_id);
+        }
     }
 
-    /// Appends the entries of [`Self::defer_settle`].
-    pub fn append_deferred_settles(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
-        for settle in std::mem::take(&mut self.deferral.settles) {
-            let _invalid_verdict = self.append_own_entry(Operation::Settle(settle), clocks, effects);
+    /// Returns whether [`Self::append_deferred_entries`] has work.
+    pub fn has_deferred_entries(&self) -> bool {
+        !self.deferral.settles.is_empty() || !self.deferral.unlocks.is_empty()
+    }
+
+    /// Appends the entries of [`Self::defer_settle`] and [`Self::defer_unlock`].
+    pub fn append_deferred_entries(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
+        let settles = std::mem::take(&mut self.deferral.settles).into_iter().map(Operation::Settle);
+        for operation in settles.chain(std::mem::take(&mut self.deferral.unlocks).into_iter().map(Operation::Unlock)) {
+            let _invalid_or_settled = self.append_own_entry(operation, clocks, effects);
         }
     }
 

@@ -106,11 +106,4 @@ impl Replica {
             reservation.sequence <= self.record.state.head.entry_count || reservation.get_upstream() == self.side
         })
     }
-
-    /// As the sequencer of a synced trustline, appends an [`Operation::Unlock`] if it is valid and the peer can read it.
-    pub fn unlock_reservation(&mut self, lift_id: LiftId, clocks: Clocks, effects: &mut dyn Effects) {
-        if self.side == Side::Sequencer && self.is_synced() {
-            let _not_locked = self.append_own_entry(Operation::Unlock(lift_id), clocks, effects);
-        }
-    }
 }

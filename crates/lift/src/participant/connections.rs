@@ -37,6 +37,11 @@ impl Participant {
         self.neighbours.iter_mut().for_each(|neighbour| neighbour.is_stale = neighbour.caught_up_at.is_none());
     }
 
+    /// Takes the evidence that `link` has caught up since the last loss of data, in an earlier run.
+    pub fn handle_earlier_catch_up(&mut self, link: LinkId) {
+        self.neighbours[link.get_index()].is_stale = false;
+    }
+
     /// Takes whether the node may lack whole trustlines, because neither a holder nor its owner has ended its restore.
     pub fn set_restored(&mut self, is_restored: bool) {
         if std::mem::replace(&mut self.is_restored, is_restored) != is_restored {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use sinbrook_ledger::encoding::{decode, encode};
 use sinbrook_ledger::{Digest, Outcome, Reservation, Reserve, Secret, Side, Time, Verdict};
-use sinbrook_lift::Signal::{Cancel, Poll, Reveal};
+use sinbrook_lift::Signal::{Cancel, Poll, RecoveredPoll, Reveal};
 use sinbrook_lift::{LiftRecordV1, MAX_UNFORWARDED_LIFTS};
 
 use crate::fixture::*;
@@ -29,7 +29,7 @@ fn restart_after_reveal(has_disk: bool) -> Fixture {
 fn recovered_first_node_polls_and_accepts_no_reveal() {
     let mut node = recover_lift(1);
     node.receive_signal(UPSTREAM, Reveal(node.secret));
-    assert_eq!(node.get_signals(), [None, Some(Poll)]);
+    assert_eq!(node.get_signals(), [None, Some(RecoveredPoll)]);
 }
 
 #[test]
@@ -43,7 +43,38 @@ fn poll_waits_until_both_trustlines_have_caught_up() {
         assert_eq!(node.get_signals(), [None, None]);
         node.participant.handle_caught_up(node.now, late_link);
         node.advance_participant();
-        assert_eq!(node.get_signals(), [None, Some(Poll)]);
+        assert_eq!(node.get_signals(), [None, Some(if position == 1 { RecoveredPoll } else { Poll })]);
+    }
+}
+
+#[test]
+fn recovered_poll_is_forwarded_and_ends_the_lift_but_does_not_unlock_it() {
+    let mut node = Fixture::start_lift(2);
+    node.receive_signal(UPSTREAM, RecoveredPoll);
+    assert_eq!(node.get_signals(), [None, Some(RecoveredPoll)]);
+    for is_revealed in [false, true] {
+        let mut node = Fixture::start_lift(LAST);
+        node.receive_signal(UPSTREAM, RecoveredPoll);
+        node.run_for(DAY);
+        assert!(node.unlocked_links.is_empty());
+        node.receive_signal(DOWNSTREAM, if is_revealed { Reveal(node.secret) } else { Poll });
+        assert_eq!((node.has_committed(), node.has_aborted()), (is_revealed, !is_revealed));
+    }
+}
+
+#[test]
+fn recovered_initiator_polls_only_after_the_first_node_has_caught_up() {
+    for has_record in [false, true] {
+        let mut node = Fixture::start_lift(0);
+        let record = node.stored_record.clone().filter(|_| has_record);
+        node.reserve_edge(UPSTREAM);
+        node.stored_record = record;
+        node.restart_node(SECOND);
+        node.participant.handle_data_loss(node.now);
+        node.connect_links(&[UPSTREAM]);
+        assert_eq!(node.get_signals(), [None, None]);
+        node.connect_links(&[DOWNSTREAM]);
+        assert_eq!(node.get_signals(), [Some(Poll), None]);
     }
 }
 
@@ -143,7 +174,7 @@ fn record_of_format_1_keeps_its_verdict() {
     const RESERVED_STAGE: u32 = 2;
     let node = Fixture::start_lift(1);
     for (verdict, expected_signals) in [
-        (None, [None, Some(Poll)]),
+        (None, [None, Some(RecoveredPoll)]),
         (Some(Verdict::LateCommitV1(node.secret)), [Some(node.build_commit()); 2]),
         (Some(Verdict::UnconfirmedAbort), [Some(ABORT), Some(FINAL_ABORT)]),
     ] {

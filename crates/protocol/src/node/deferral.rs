@@ -56,19 +56,29 @@ impl Node {
             let link = self.active_links[index];
             let is_allowed = self.allows_deferral(link);
             let state = &mut self.links[link.get_index()];
-            state.settle_at.take_if(|time| !is_allowed || *time <= now || !state.replica.has_deferred_settles());
-            let is_due = state.settle_at.is_none() && state.replica.has_deferred_settles();
-            if is_due && state.needs_clock_reading(now, self.wall_clock_offset) {
-                self.send_ping(link);
-            } else if is_due {
-                state.replica.append_deferred_settles(state.get_clocks(now, self.wall_clock_offset), &mut self.effects);
-                self.activate_link(link);
+            state.settle_at.take_if(|time| !is_allowed || *time <= now || !state.replica.has_deferred_entries());
+            if state.settle_at.is_none() {
+                self.append_lift_entries(now, link);
             }
             let state = &self.links[link.get_index()];
             if !is_allowed && state.is_listed_dirty && !state.replica.is_durable() {
                 self.effects.require_sync_within(Duration::ZERO);
             }
         }
+    }
+
+    /// Appends the deferred `settle` and `unlock` entries of `link`, or first asks for a proof of the follower's clock.
+    pub(super) fn append_lift_entries(&mut self, now: Time, link: LinkId) {
+        let state = &mut self.links[link.get_index()];
+        if !state.replica.has_deferred_entries() {
+            return;
+        }
+        state.settle_at = None;
+        if state.needs_clock_reading(now, self.wall_clock_offset) {
+            return self.send_ping(link);
+        }
+        state.replica.append_deferred_entries(state.get_clocks(now, self.wall_clock_offset), &mut self.effects);
+        self.activate_link(link);
     }
 
     /// Sets the time of the acknowledgement on `link`, and makes a frame due for what may wait no longer.

@@ -12,6 +12,8 @@ use crate::{Amount, LinkId, Time};
 
 /// How long before the follower's clock a sequencer may book a reservation of its own.
 const MAX_BOOKING_LAG: Duration = Duration::from_hours(24);
+/// The first ledger version whose nodes can decode [`Signal::RecoveredPoll`].
+const RECOVERED_POLL_VERSION: u16 = 11;
 
 /// Returns by how much a commit of `reserve` lowers the debt, which is negative for a restore.
 fn get_cancelled_amount(reserve: &Reserve) -> Amount {
@@ -134,8 +136,8 @@ impl Node {
                 }
                 LiftOutput::Settle(link, settle) => self.settle_reservation(now, link, settle),
                 LiftOutput::Unlock(link, lift_id) => {
-                    let clocks = self.links[link.get_index()].get_clocks(now, self.wall_clock_offset);
-                    self.links[link.get_index()].replica.unlock_reservation(lift_id, clocks, &mut self.effects);
+                    self.links[link.get_index()].replica.defer_unlock(lift_id);
+                    self.append_lift_entries(now, link);
                     self.activate_link(link);
                 }
                 LiftOutput::Refused(token) => self.handle_lift_refused(token),
@@ -160,11 +162,11 @@ impl Node {
         let end =
             self.find_deferral_end(now, link, &reservation.reserve).filter(|_| settle.outcome != Outcome::Aborted);
         let state = &mut self.links[link.get_index()];
-        let earlier_end = state.settle_at.filter(|_| state.replica.has_deferred_settles());
+        let earlier_end = state.settle_at.filter(|_| state.replica.has_deferred_entries());
         state.settle_at = end.map(|end| end.min(earlier_end.unwrap_or(end)));
         state.replica.defer_settle(settle);
         if end.is_none() {
-            state.replica.append_deferred_settles(state.get_clocks(now, self.wall_clock_offset), &mut self.effects);
+            self.append_lift_entries(now, link);
         }
         self.activate_link(link);
     }
@@ -172,6 +174,9 @@ impl Node {
     fn send_signal(&mut self, now: Time, link: LinkId, lift_id: LiftId, mut signal: Signal) {
         let replica = &self.links[link.get_index()].replica;
         let Some(reservation) = replica.get_latest_state().find_reservation(lift_id) else { return };
+        if signal == Signal::RecoveredPoll && replica.record.ledger_version < RECOVERED_POLL_VERSION {
+            signal = Signal::Poll;
+        }
         if let (Signal::Decided(verdict, consent), Side::Follower) = (&mut signal, replica.side) {
             *consent = Some(replica.compute_consent(reservation, *verdict, self.effects.signer.as_ref()));
         }

@@ -110,3 +110,21 @@ fn blocked_sequencer_with_a_tail_settles_with_a_follower_that_has_restarted() {
         assert!(simulation.get_view(firm, blocked_firm).record.state.reservations.is_empty(), "bug 12300");
     });
 }
+
+/// The holders return the block, but not the unblock that the lost disk has missed.
+#[test]
+fn reservation_resolves_in_time_after_its_firm_blocks_a_neighbour_and_loses_its_disk() {
+    for offset in [1, HOP_COUNT - 1] {
+        let options = Options { link_delay: SECOND / 50, holder_count: 3, ..Options::default() };
+        sweep_lift(HOP_COUNT, options, |ring, position| {
+            let (firm, blocked_firm) = (ring.get_firm(position), ring.get_firm(position + offset));
+            ring.simulation.start_fault(FaultKind::CutLink(firm, blocked_firm), 5 * SECOND);
+            set_blocked(&mut ring.simulation, firm, blocked_firm, true);
+            ring.simulation.run_for(4 * SECOND);
+            ring.simulation.start_fault(FaultKind::Crash(firm, CrashKind::EmptyDisk), 6 * SECOND);
+            ring.simulation.run_for(37 * SECOND);
+            let edge = if offset == 1 { position } else { position + offset };
+            assert_eq!(ring.find_reservation(edge), None, "bug 9607");
+        });
+    }
+}

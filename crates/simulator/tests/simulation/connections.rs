@@ -157,9 +157,8 @@ fn follower_that_proposes_after_idle_days_catches_up_while_its_clock_is_years_be
     assert_eq!(simulation.post_document(follower, sequencer, build_invoice("2", Amount(1))), SAVED);
 }
 
-/// The sequencer sleeps through its unlock delay, and books the `unlock` entry before it closes the stale connection.
+/// The sequencer sleeps through its unlock delay, and wakes with a connection and a clock proof that are days old.
 #[test]
-#[should_panic(expected = "bug 9601")]
 fn follower_with_a_slow_clock_catches_up_on_the_unlock_of_a_sequencer_that_slept() {
     let mut ring = Ring::start(7, Options::default());
     ring.run_until_reserved(3);

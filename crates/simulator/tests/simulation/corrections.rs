@@ -13,7 +13,7 @@ use sinbrook_simulator::simulator::{CrashKind, Fault, FaultKind, Options, Simula
 
 use crate::debt_graph::*;
 use crate::invariants::{REST_TIMEOUT, compute_optimum};
-use crate::support::{DEBT, MINUTE, SAVED, SECOND, SimulationExt};
+use crate::support::{DAY, DEBT, MINUTE, SAVED, SECOND, SimulationExt};
 use crate::workloads::build_options;
 
 const LOOPBACK: Duration = Duration::from_micros(200);
@@ -409,6 +409,41 @@ fn final_amount_is_not_restored_and_the_network_falls_silent() {
         post_invoice(&mut simulation, (5, 6), DEBT);
         assert_eq!(simulation.assert_promises(&[]).total_debt, Amount(6 * DEBT.0), "is_switched_off {is_switched_off}");
     }
+}
+
+/// Returns a network in which the debtor of [`SHORTCUT`] fails for three days, just after the first commit
+/// of the lift that restores that edge. Its creditor lowers the limit to zero meanwhile.
+fn interrupt_restore_across_cut_off() -> Simulation {
+    let (mut simulation, (debtor, creditor)) = (build_ring_with_shortcut(0, 0, (5, 6)), SHORTCUT);
+    let count_commits = |simulation: &Simulation| -> u64 {
+        (0..RING_LENGTH).flat_map(|firm| simulation.get_statistics(firm)).map(|run| run.committed_lift_count).sum()
+    };
+    let commit_count = count_commits(&simulation);
+    simulation.submit(simulation.get_time(), 6, 5, build_invoice("last", DEBT));
+    run_until_reserved(&mut simulation, &[SHORTCUT]);
+    assert!(simulation.run_until_condition(MINUTE, |simulation| count_commits(simulation) > commit_count));
+    simulation.start_fault(KILL(debtor), 3 * DAY);
+    let body = DocumentBody::Amend(vec![Setting::GrantedLimit(Amount::ZERO)]);
+    simulation.post_document(creditor, debtor, Document { number: "limit".into(), body });
+    simulation.run_for(2 * DAY);
+    simulation
+}
+
+#[test]
+fn reserved_restore_stays_provisional_past_its_cut_off_and_changes_no_net_position() {
+    let (mut simulation, (debtor, creditor)) = (interrupt_restore_across_cut_off(), SHORTCUT);
+    let view = simulation.get_view(creditor, debtor);
+    assert_eq!(view.record.state.get_provisional_amount(view.side.get_opposite()), DEBT);
+    assert!(simulation.assert_promises(&[]).splits.is_empty());
+}
+
+/// No rule can pass both this test and the previous one. See `journal/bugs/11704.md`.
+#[test]
+#[should_panic(expected = "bug 11704")]
+fn restore_that_is_reserved_before_its_cut_off_stays_within_a_lowered_limit() {
+    let mut simulation = interrupt_restore_across_cut_off();
+    simulation.assert_promises(&[]);
+    assert_eq!(simulation.get_debt(SHORTCUT.0, SHORTCUT.1), Amount::ZERO, "bug 11704: the debt exceeds the limit");
 }
 
 #[test]

@@ -69,6 +69,7 @@ fn run_attacker(seed: u64) {
         Verdict::ConfirmedCommit(secret),
     ];
     let mut signals = vec![Signal::Reveal(secret), Signal::Cancel, Signal::Poll, Signal::Shutdown, Signal::Unlock];
+    signals.push(Signal::RecoveredPoll);
     signals.extend(verdicts.map(|verdict| Signal::Decided(verdict, None)));
     let has_fault: bool = random.random();
     // A fault can keep an honest initiator from ever revealing.

@@ -196,6 +196,11 @@ impl Node {
             self.recovery.gate = Gate::Closed { deadline: None };
             self.recovery.is_outbox_waiting = true;
         }
+        for link in self.iter_links() {
+            if !self.has_lost_disk(link) && self.links[link.get_index()].replica.record.state.head.entry_count > 0 {
+                self.lifts.handle_earlier_catch_up(link);
+            }
+        }
         self.load_former_holders();
         self.apply_endings(&self.load_endings(&[]));
     }

@@ -466,7 +466,7 @@ fn regression_seed_of_a_duplicate_instance_breaks_no_promise() {
 
 #[test]
 fn reservation_resolves_in_time_after_a_block_and_a_lost_disk() {
-    Scenario::new(22_011_179, NetworkSize::Small, &[Severity::BlockedKeys], 1).run().expect("bug 9607");
+    Scenario::new(22_011_179, NetworkSize::Small, &[Severity::BlockedKeys], 1).run().unwrap();
 }
 
 #[test]
