@@ -2,6 +2,8 @@
 //!
 //! A file shows a credit note as used whether it has lowered an invoice, was refunded, or is booked under another number.
 
+use std::collections::{BTreeSet, HashMap};
+
 use sinbrook_formats::import::ImportItem;
 use sinbrook_formats::numbers::{get_number_key, hash_text};
 use sinbrook_protocol::Amount;
@@ -14,8 +16,10 @@ use super::lists::AccountRows;
 /// What the rows show as paid or credited beyond the trustline, and no credit note has explained yet.
 #[derive(Default)]
 pub(super) struct Reductions {
-    /// The saved number of each reduced invoice, with that amount.
-    amounts: Vec<(String, Amount)>,
+    /// By the saved number of each reduced invoice.
+    amounts: HashMap<String, Amount>,
+    /// The same entries, ordered by amount.
+    ordered_amounts: BTreeSet<(Amount, String)>,
     /// Set-offs or credits without a number have lowered a reduced invoice too, so its cap may ask about too little.
     pub has_hidden_reduction: bool,
     /// Whether an open invoice has no row.
@@ -23,31 +27,53 @@ pub(super) struct Reductions {
 }
 
 impl Reductions {
+    /// Records that a row shows `amount` of `invoice` as unbooked. Several files may show the same money.
     pub fn add_amount(&mut self, invoice: &str, amount: Amount) {
-        self.amounts.extend((amount > Amount::ZERO).then(|| (invoice.into(), amount)));
+        if amount > self.get_amount(invoice) {
+            self.set_amount(invoice, amount);
+        }
     }
 
-    /// Uses up to `amount` of the reductions of `invoices`, or of any if that is empty. Returns what they have had.
-    pub fn take_amount(&mut self, amount: Amount, invoices: &[String]) -> Amount {
+    fn get_amount(&self, invoice: &str) -> Amount {
+        self.amounts.get(invoice).copied().unwrap_or_default()
+    }
+
+    fn set_amount(&mut self, invoice: &str, amount: Amount) {
+        let old_amount = self.amounts.insert(invoice.into(), amount).unwrap_or_default();
+        self.ordered_amounts.remove(&(old_amount, invoice.into()));
+        self.ordered_amounts.extend((amount > Amount::ZERO).then(|| (amount, invoice.into())));
+    }
+
+    /// Uses up to `amount` of the reduction of `invoice`, and returns that part.
+    fn take_part(&mut self, invoice: &str, amount: Amount) -> Amount {
+        let reduction = self.get_amount(invoice);
+        self.set_amount(invoice, (reduction - amount).max(Amount::ZERO));
+        reduction.min(amount)
+    }
+
+    /// Uses up to `amount` of any reductions, and returns what they have had.
+    pub fn take_amount(&mut self, amount: Amount) -> Amount {
         let mut rest = amount;
-        self.amounts.retain_mut(|(invoice, reduction)| {
-            let part =
-                if invoices.is_empty() || invoices.contains(invoice) { rest.min(*reduction) } else { Amount::ZERO };
-            (rest, *reduction) = (rest - part, *reduction - part);
-            *reduction > Amount::ZERO
-        });
+        while rest > Amount::ZERO
+            && let Some((_, invoice)) = self.ordered_amounts.first().cloned()
+        {
+            rest -= self.take_part(&invoice, rest);
+        }
         amount - rest
     }
 
     /// Uses up `amount` if the reductions of `invoices` cover it, or without `invoices` if one reduction equals it.
     fn take_matching_amount(&mut self, amount: Amount, invoices: &[String]) -> bool {
+        let mut invoices = BTreeSet::from_iter(invoices.iter().cloned());
         if invoices.is_empty() {
-            let index = self.amounts.iter().position(|(_, reduction)| *reduction == amount);
-            return index.map(|index| self.amounts.swap_remove(index)).is_some();
+            let next = self.ordered_amounts.range((amount, String::new())..).next();
+            invoices.extend(next.filter(|(reduction, _)| *reduction == amount).map(|(_, invoice)| invoice.clone()));
         }
-        let named_amounts = self.amounts.iter().filter(|(invoice, _)| invoices.contains(invoice));
-        Amount::sum_capped(named_amounts.map(|(_, reduction)| *reduction)) >= amount
-            && self.take_amount(amount, invoices) == amount
+        let is_covered = Amount::sum_capped(invoices.iter().map(|invoice| self.get_amount(invoice))) >= amount;
+        if is_covered {
+            invoices.iter().fold(amount, |rest, invoice| rest - self.take_part(invoice, rest));
+        }
+        is_covered
     }
 }
 

@@ -631,7 +631,7 @@ impl<'a> AccountRows<'a> {
         let shown_amount = match self.source {
             _ if applied_amount == Amount::ZERO => Some(Amount::ZERO),
             Source::Typed => self.find_applied_amount(draft, item, &number, invoices),
-            _ => Some(self.reductions.take_amount(applied_amount, &[])),
+            _ => Some(self.reductions.take_amount(applied_amount)),
         };
         let Some(shown_amount) = shown_amount else {
             let cause =
