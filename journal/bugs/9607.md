@@ -1,7 +1,7 @@
 # 9607: A reservation outlasts its resolution timeout after a block and a lost disk
 
-- **Status:** open, and only partly traced. It costs time.
+- **Status:** fixed by the work on [blocked keys](../blocked-keys.md) and on recovery. The single commit was not determined.
 - **Found by:** seed 22,011,179 of `blocked_keys`, at 71cf9bc4.
-- **Trace:** Firm 2 starts a 3-hop lift, blocks firm 0 for 6 s, and loses its disk. It is back at 12 s with a clock that is over eight years behind. Firm 0 sends it the reservation only at 54 s, after further faults from 46 s on, and the edge aborts at once. That is 11 s past the bound.
-- **Not traced:** Why the trustline does not catch up between 12 and 46 s.
-- **Test:** `reservation_resolves_in_time_after_a_block_and_a_lost_disk` runs the seed, and is expected to fail.
+- **Symptom:** Firm 2 starts a 3-hop lift, blocks firm 0 for 6 s, and loses its disk. It is back at 12 s, but exchanges no frame with firm 0 until 54 s. The edge then aborts, 11 s past the bound.
+- **Cause:** The seed's trace fits [10908](10908.md): the record returns the block, and a blocked key could connect only while the blocker knew of an open lift. An empty disk knows of none. The wrong clock of the seed is not needed.
+- **Test:** `reservation_resolves_in_time_after_its_firm_blocks_a_neighbour_and_loses_its_disk` interrupts a lift so at each step. It fails on the code of 0.5.0, and passes now.

@@ -39,7 +39,9 @@ def run_scenario(options):
         )
         print("expected: after `finalize` is saved, no later lift restores the amount (X9)")
         print("got:", summarize_trustline(network, 2, peer), "log", list_kinds(network, 2, peer))
-        return is_restored
+        # The first restore may have been revealed before the pause, and may then commit.
+        kinds = list_kinds(network, 2, peer)
+        return "restore" in kinds[kinds.index("finalize") :] or (is_restored and bool(options.control))
 
 
 run_main(run_scenario, control=0)

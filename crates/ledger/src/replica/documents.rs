@@ -3,6 +3,8 @@
 //! A document reaches the durable outbox only when it is answered as queued. Before that, a crash loses nothing that
 //! the client was told, and its retry is idempotent.
 
+use std::time::Duration;
+
 use super::outbox::PendingDocument;
 use super::{Clocks, Phase, Replica, WINDOW_ENTRIES};
 use crate::{
@@ -14,6 +16,8 @@ use crate::{
 /// The part of a number that fits into the number of its question.
 const MAX_QUOTED_BYTES: usize = 100;
 const MAX_PENDING_DOCUMENTS: usize = 100_000;
+/// An older refusal is decided again, because its cause may depend on the time.
+const MAX_REFUSAL_AGE: Duration = Duration::from_mins(1);
 
 impl Replica {
     /// Restores a document of the stored outbox.
@@ -35,6 +39,11 @@ impl Replica {
             self.send_reply(request, result.map_err(SubmitError::from), effects);
             return None;
         }
+        if let Some(position) = self.find_current_refusal(&submission, clocks, effects) {
+            self.outbox.add_request(position, request, false);
+            self.list_refusal(position, effects);
+            return None;
+        }
         let position = self
             .add_document(submission, effects)
             .map_err(|error| self.send_reply(request, Err(error), effects))
@@ -44,6 +53,21 @@ impl Replica {
             self.queue_document(position, clocks, effects);
         }
         Some(position)
+    }
+
+    /// Returns the position of an unlisted refusal of `submission` that the synced log still gives. On a slow disk each
+    /// new attempt is answered as queued, so a client that repeats its request would never get that refusal.
+    fn find_current_refusal(&self, submission: &Submission, clocks: Clocks, effects: &dyn Effects) -> Option<u64> {
+        if self.outbox.count_undecided() > 0 || !self.is_synced() || submission.options.has_default_amount {
+            return None;
+        }
+        let position = self.find_repeated_position(submission)?;
+        let (pending, (rejection, refused_at)) = self.outbox.get(position).zip(self.outbox.find_rejection(position))?;
+        let result = self.try_document(self.get_latest_state(), pending.get_document(), &mut self.get_history(effects));
+        let is_current = pending.record.submission.options == submission.options
+            && clocks.wall_time - *refused_at < MAX_REFUSAL_AGE
+            && result.err().as_ref() == Some(rejection);
+        is_current.then_some(position)
     }
 
     fn add_document(&mut self, mut submission: Submission, effects: &mut dyn Effects) -> Result<u64, SubmitError> {

@@ -316,3 +316,22 @@ fn regression_seed_of_an_unregistered_link_breaks_no_promise() {
 fn regression_seed_of_a_lost_edge_breaks_no_promise() {
     Scenario::with_losses(22_010_247, WORKING_WEEK).run().unwrap();
 }
+
+/// Clients repeat refused documents at a node whose syncs take longer than its reply timeout.
+#[test]
+fn regression_seeds_of_repeated_refusals_break_no_promise() {
+    [42_000_576, 42_001_369, 42_001_921].into_iter().for_each(|seed| super::run_small_seed(seed, Severity::Overdue));
+    Scenario::with_losses(42_001_798, &[Severity::Overdue]).run().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "bug 12603: P5")]
+fn new_cycles_after_lost_directories_beside_open_restores_keep_p5() {
+    restores::run_restore_rounds(Scenario::with_losses(42_000_554, restores::SEVERITIES)).expect("bug 12603");
+}
+
+#[test]
+#[should_panic(expected = "bug 12604: resolution")]
+fn lift_that_waits_for_a_restored_node_and_then_for_a_crash_resolves_in_time() {
+    Scenario::with_losses(42_000_033, WORKING_WEEK).run().expect("bug 12604");
+}
