@@ -1,5 +1,6 @@
 """A link stops delivering. The sequencer's mistyped credit note with `raise_limit` is refused, and must leave no raised limit in its tail. The owner sets
 accepted_limit to 0.00, which must hold after the reconnection. In the control the link works."""
+
 import argparse
 import time
 
@@ -15,7 +16,12 @@ def run_scenario(options: argparse.Namespace) -> bool:
         expect_state(network.post_document(0, 1, "invoice", "A", 50000), "saved")
         if not options.control:
             network.blocked_directions |= {(0, 1), (1, 0)}
-        body = {"trustline_id": network.trustline_ids[0, 1], "kind": "credit_note", "number": "CN-1", "amount": "50500.00"}
+        body = {
+            "trustline_id": network.trustline_ids[0, 1],
+            "kind": "credit_note",
+            "number": "CN-1",
+            "amount": "50500.00",
+        }
         status, _ = network.nodes[0].send_request("POST", "/v1/documents?raise_limit=true", body)
         assert status in (202, 409, 422), f"expected the status 202, 409 or 422, got {status}"
         time.sleep(0.5)

@@ -34,6 +34,9 @@ def run_scenario(options: argparse.Namespace) -> bool:
         if not options.control:
             shutil.rmtree(firm.directory), shutil.copytree(old_directory, firm.directory)
         firm.start_process()
+        # One of its two holders is off, so the owner confirms the restore.
+        wait_until(lambda: firm.get_json("/v1/recovery")["state"] != "running", 10)
+        assert firm.run_command("clearing", "on").returncode == 0, "clearing on failed"
         assert wait_until(
             lambda: network.get_trustline(2, 0)["synced"] and firm.get_json("/v1/recovery")["state"] == "running", 60
         ), "no catch-up within 60 s"

@@ -60,8 +60,11 @@ impl Service {
             // The terms are one setting, and the change takes its other fields from the stored one.
             self.require_freshness(Freshness::Unverified, "a change of default_set_off").await?;
         }
-        let find_restore = |node: &Node| node.get_restored_at().filter(|_| node.is_restored());
-        let confirmed_restore = self.engine.read_uncommitted(find_restore).await.filter(|_| change.enabled.is_some());
+        let find_restore =
+            |node: &Node| Some((node.get_restored_at().filter(|_| node.is_restored())?, node.has_heard_all_holders()));
+        let restore = self.engine.read_uncommitted(find_restore).await.filter(|_| change.enabled.is_some());
+        // Logins and invitations end only if a holder that has not answered may know of their revocation.
+        let confirmed_restore = restore.and_then(|(restored_at, is_complete)| (!is_complete).then_some(restored_at));
         let config = self.config.clone();
         let change_settings = move |local_settings: &mut LocalSettings| {
             local_settings.default_set_off =
@@ -84,7 +87,7 @@ impl Service {
         self.local_settings.update(change_settings).await?;
         self.apply_schedule().await;
         let now = self.engine.read_time();
-        if confirmed_restore.is_some() {
+        if restore.is_some() {
             self.engine.update(move |node| node.confirm_restore(now)).await;
         } else if change.enabled.is_some() {
             self.engine.update(move |node| node.confirm_outbox(now)).await;

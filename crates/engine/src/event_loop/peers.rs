@@ -209,7 +209,9 @@ impl Engine {
                 let own = self.peers.watch_own_announcement().borrow().clone();
                 let is_colocated = find_machine(&own).is_some_and(|name| Some(name) == find_machine(&announcement));
                 self.node.set_colocated(link, is_colocated);
-                self.node.set_reachable(find_machine(&own).is_some());
+                // A peer that relays becomes an address of this node.
+                let is_relay = announcement.is_relay;
+                self.node.set_reachable(is_relay || find_machine(&own).is_some());
                 self.peers.set_announcement(peer_key, announcement);
                 self.request_dial(link, true);
             }

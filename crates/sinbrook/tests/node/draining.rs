@@ -78,13 +78,13 @@ fn lift_of_a_replaced_key_ends_after_the_approvals() {
         if is_ledger_lost {
             restart_without_ledger(bakery);
         }
+        let approve_key = |partner: &TestNode| partner.run_json(&["approve-key", "Bakery", &key]);
+        // A lost ledger needs both of its two holders.
+        if is_ledger_lost {
+            approve_key(cafe);
+        }
         for partner in [mill, cafe] {
-            partner.run_json(&["approve-key", "Bakery", &key]);
-            // One of two holders does not end a restore, so the owner lets the first trustline go ahead of the second.
-            if is_ledger_lost {
-                wait_until("a holder is connected", || bakery.get_status().connected_count > 0);
-                bakery.run_json(&["clearing", "on"]);
-            }
+            approve_key(partner);
             let trustline = TrustlineId::from_keys(partner.public_key, bakery.public_key);
             wait_until("the trustline has caught up", || bakery.get_trustline(trustline).is_ok_and(|view| view.synced));
         }

@@ -31,7 +31,17 @@ impl Node {
 
     /// Takes whether partners have an address at which they can dial this node.
     pub fn set_reachable(&mut self, is_reachable: bool) {
-        self.recovery.is_reachable = is_reachable;
+        self.recovery.needs_review |= std::mem::replace(&mut self.recovery.is_reachable, is_reachable) != is_reachable;
+    }
+
+    /// Returns whether each known holder has returned a complete record under the current key, which has been applied.
+    pub fn has_heard_all_holders(&self) -> bool {
+        let holders = self.list_holders();
+        let is_heard = |&link: &LinkId| self.recovery.answers.get(&link) == Some(&true) && !self.has_shared_loss(link);
+        !holders.is_empty()
+            && holders.iter().all(is_heard)
+            && !self.recovery.needs_confirmation
+            && self.recovery.unapplied_count == 0
     }
 
     fn may_hold(&self, link: LinkId) -> bool {
