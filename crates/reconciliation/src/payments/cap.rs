@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sinbrook_protocol::ledger::{
-    CreditOrigin, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, Item, ItemList, PendingCredit,
+    CreditOrigin, Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, Item, ItemList, PendingCredit,
     PendingRecord, Position, Queue, Row, Side, Source, TrustlineState,
 };
 use sinbrook_protocol::{Amount, Date};
@@ -47,10 +47,19 @@ impl Account<'_> {
             let (bookings, mut capacities) = (self.match_payments(issuer, &records), BTreeMap::new());
             for PendingRecord { number, credit, .. } in records {
                 let booking = bookings.get(number).copied().unwrap_or_default();
+                // The import records no debit that is the money of its announcement, unless a charge is added.
+                let is_its_money = |hold: &Document| {
+                    let named = hold.get_named_invoices();
+                    (issuer == creditor || Some(credit.amount) > hold.get_amount())
+                        && (named.is_empty()
+                            || Some(credit.amount) == hold.get_amount()
+                            || credit.invoices.iter().all(|number| named.contains(number)))
+                };
                 let announced_amount = find_quoted_reference(number, credit)
                     .filter(|reference| state.get_hold_amount(self.view.side, reference, self.log) > Amount::ZERO)
-                    .filter(|reference| quoted.insert((issuer, reference.clone())))
-                    .and_then(|reference| self.find_own_document(DocumentKind::Hold, &reference)?.get_amount());
+                    .and_then(|reference| self.find_own_document(DocumentKind::Hold, &reference))
+                    .filter(|hold| is_its_money(hold) && quoted.insert((issuer, hold.number.clone())))
+                    .and_then(|hold| hold.get_amount());
                 let amount = credit.amount - announced_amount.unwrap_or_default();
                 if booking.is_exact || amount <= Amount::ZERO {
                     continue;
@@ -110,6 +119,14 @@ impl Account<'_> {
                 && (credit.origin == CreditOrigin::OwnDebit) == (issuer == self.view.side)
         });
         reports.sort_by_key(|(_, credit)| credit.day);
+        // The indexes of the reports, by each invoice and reference that they name, and by amount.
+        let (mut by_name, mut by_amount) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+        for (index, (number, credit)) in reports.iter().enumerate() {
+            for name in credit.invoices.iter().chain(&find_quoted_reference(number, credit)) {
+                by_name.entry(DocumentKind::Invoice.get_identity(name).to_string()).or_default().push(index);
+            }
+            by_amount.entry(credit.amount).or_default().extend((issuer == self.view.side).then_some(index));
+        }
         let payments = self.list_recent_records(self.view.side.get_opposite(), DocumentKind::Payment, first_day);
         for record in payments.iter().rev() {
             let (payment, date) = (&record.document, get_record_date(record));
@@ -117,13 +134,17 @@ impl Account<'_> {
             let hold = announcement.and_then(|number| self.find_own_document(DocumentKind::Hold, number));
             let named =
                 payment.get_named_invoices().iter().chain(hold.iter().flat_map(|hold| hold.get_named_invoices()));
-            let named = BTreeSet::from_iter(named.map(|number| DocumentKind::Invoice.get_identity(number)));
+            let names = named.map(String::as_str).chain(announcement);
+            let related = names.filter_map(|name| by_name.get(&DocumentKind::Invoice.get_identity(name).to_string()));
+            let related = BTreeSet::from_iter(related.flatten());
+            let candidates = BTreeSet::from_iter(by_amount.get(&total).into_iter().flatten().chain(related.clone()));
             let mut rest = total;
-            for (number, credit) in reports.iter().take_while(|(_, credit)| get_transfer_day(credit) <= date) {
+            for index in candidates {
+                let ((number, credit), is_related) = (&reports[*index], related.contains(index));
+                if rest == Amount::ZERO || get_transfer_day(credit) > date {
+                    continue;
+                }
                 let booking: &mut Booking = bookings.entry(number.clone()).or_default();
-                let is_related =
-                    credit.invoices.iter().any(|item| named.contains(&DocumentKind::Invoice.get_identity(item)))
-                        || announcement.is_some() && find_quoted_reference(number, credit).as_deref() == announcement;
                 let is_equal = credit.amount == total && rest == total && booking.named_amount == Amount::ZERO;
                 // The creditor decides which of its own reports it has booked.
                 let is_exact = is_equal

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use jiff::{SignedDuration, ToSpan};
 use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
 use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::Source;
 use sinbrook_reconciliation::payments::{BillPlan, OmissionCause};
 use sinbrook_reports::attention::{AttentionFilter, AttentionKind, PaymentProblem};
 
@@ -42,6 +43,20 @@ impl Service {
             return Ok(problems);
         }
         let (today, ids) = (self.get_firm_view().today, filter.trustline_id.map(|id| BTreeSet::from([id])));
+        for view in self.read_selected_accounts(ids.clone()).await {
+            // With another source, or after a set-off, it is listed as an overpayment.
+            let account = view.state.get_account(view.side);
+            let amount = account.credit.min(view.state.get_debt(view.side));
+            if amount > Amount::ZERO && account.source == Source::Typed && account.paid_set_off_amount == Amount::ZERO {
+                let message = format!(
+                    "You owe {} a credit of {amount}, which no payment run pays. Your next invoice or a set-off takes it. Or \
+                     refund it, import that debit, and run `sinbrook resolve-transfer ID returned`.",
+                    view.peer_name
+                );
+                let (kind, trustline_id) = (AttentionKind::UnpaidBills, Some(view.id));
+                problems.push(PaymentProblem { kind, trustline_id, number: "credit".into(), amount, message });
+            }
+        }
         let selection = RunSelection { due_by: today - 1.day(), ..RunSelection::default() };
         for supplier in self.plan_suppliers(selection, ids).await? {
             let (peer, BillPlan { bills, oldest_announcement, .. }) = (supplier.account.peer, supplier.plan);

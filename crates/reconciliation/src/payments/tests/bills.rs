@@ -250,6 +250,11 @@ fn account_caps_a_run_whatever_its_money_names() {
         ("announce 100 A; debit 100 A; confirm 100 REF", "B 200, C 300"),
         ("announce 100 A; debit 70 A; confirm 100 REF", "B 130 PendingCredit 70, C 300"),
         ("announce 100 A; pending 100 REF; confirm 100 REF", "B 200, C 300"),
+        // Bug 10424, while the announcement is open.
+        ("announce 200 B; debit 100 A REF", "A 0 PendingCredit 100, B 0 Announced 200, C 300"),
+        ("announce 200 B; pending 100 A REF", "A 0 PendingCredit 100, B 0 Announced 200, C 300"),
+        ("announce 200 B; debit 200 B REF", "A 0 PendingCredit 100, B 0 Announced 200, C 200 PendingCredit 100"),
+        ("announce 200 B; debit 203 B REF", "A 97 PendingCredit 3, B 0 Announced 200, C 300"),
         // Bug 10809.
         ("debit 100; dated 100 A", "B 200, C 300"),
         ("debit 100; confirm 100 A", "B 100 PendingCredit 100, C 300"),
