@@ -1,4 +1,3 @@
-# Expected failure: bug 12132
 """A supplier is connected over a round trip of 5 s, which the documents allow. Each run releases its announcement before that is saved, and pays nothing.
 The control has a round trip of 1 s."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10807
 """In two-way trade, Bakery types 4000.00 for 400.00 and corrects that by a credit note five minutes later. It then owes 600.00,
 but no payment run pays that, `announce-payment` is refused, and neither attention list names it."""
 
