@@ -1,6 +1,6 @@
 # 2118: A refund is booked at both ends
 
-- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/known-issues.md#what-no-input-shows). In release 0.4.0: partly fixed: see the open case below. It is fixed, once the other firm's entry is saved.
+- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/promises.md#what-no-input-shows). In release 0.4.0: partly fixed: see the open case below. It is fixed, once the other firm's entry is saved.
 - **Found by:** an independent test of payments and imports, by a model.
 - **Symptom:** A supplier refunds an overpayment of 100 and decides `returned`. The customer records the same row as a payment. The debt rises by 200.
 - **Cause:** Each node compared a row only with its own documents.

@@ -1,6 +1,6 @@
 # A journal request hid a later payment
 
-**Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/known-issues.md#what-no-input-shows). In release 0.4.0: partly fixed.
+**Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/promises.md#what-no-input-shows). In release 0.4.0: partly fixed.
 
 **Found by:** review, page, journal (all models).
 

@@ -1,6 +1,6 @@
 # 2181: A fully prepaid e-invoice is skipped although its payment has lowered other debt
 
-- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/known-issues.md#what-no-input-shows). In release 0.4.0: open; its fix was undone. It is a remainder of [2172](2172.md).
+- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/promises.md#what-no-input-shows). In release 0.4.0: open; its fix was undone. It is a remainder of [2172](2172.md).
 - **Found by:** the tenth independent test of imported files, by a model.
 - **Symptom:** A recorded credit of 450 with the text `INV-1004` lies on another invoice. The e-invoice INV-1004, of which all 450 are
   prepaid, is skipped without a question. The debt is 450 too low. An unapplied deposit has the same effect.

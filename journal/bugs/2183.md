@@ -1,6 +1,6 @@
 # 2183: The refund of a credit that was never booked raises the debt at the customer
 
-- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/known-issues.md#what-no-input-shows). In release 0.4.0: partly fixed. It is a remainder of [2118](2118.md). It is open if the customer types the refund without a row, if the row has no word
+- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/promises.md#what-no-input-shows). In release 0.4.0: partly fixed. It is a remainder of [2118](2118.md). It is open if the customer types the refund without a row, if the row has no word
   for a refund, or if the supplier owes the customer at least that amount.
 - **Found by:** the tenth independent test of bank statements, by a model.
 - **Symptom:** A customer pays an invoice of 1,000 twice. The supplier refunds the second, open credit and decides `returned`, which makes no

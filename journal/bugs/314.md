@@ -2,7 +2,7 @@
 
 ## Bank statements
 
-- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/known-issues.md#what-no-input-shows). In release 0.4.0: partly fixed. Two equal rows in separate files are still one transfer if nothing else in the files contradicts an overlap.
+- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/promises.md#what-no-input-shows). In release 0.4.0: partly fixed. Two equal rows in separate files are still one transfer if nothing else in the files contradicts an overlap.
 - **Found by:** the journal (a model); all were documented limits.
 - **Symptom:** two equal rows in separate CSV files counted as one. A changed status of a booked credit opened no transfer. An
   unmarked camt debit did not stop its credit.

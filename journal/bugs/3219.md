@@ -1,6 +1,6 @@
 # 3219: A customer's credit that names no known invoice does not hold the later one of another customer
 
-- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/known-issues.md#what-no-input-shows). In release 0.4.0: partly fixed: see the open case below.
+- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/promises.md#what-no-input-shows). In release 0.4.0: partly fixed: see the open case below.
 - **Found by:** a model, while it fixed bug 3218.
 - **Symptom:** A customer pays 300 and names only another customer's invoice, which is posted later. The credit is open at the payer,
   and that invoice can be set off. The same holds for an unlabelled number of another series beside a known invoice.

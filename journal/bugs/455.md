@@ -1,6 +1,6 @@
 # 455: A prepayment was booked again after an upgrade from 0.3.0
 
-- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/known-issues.md#what-no-input-shows). In release 0.4.0: partly fixed: for a payment that names the invoice and is dated before the day on which that was saved.
+- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/promises.md#what-no-input-shows). In release 0.4.0: partly fixed: for a payment that names the invoice and is dated before the day on which that was saved.
 - **Found by:** the sixth independent test of payments and imports, by a model.
 - **Symptom:** Release 0.3.0 posted 600 of an e-invoice of 1,000 with 400 prepaid. After the upgrade, the statement's 400 lowered
   it to 200, unless the e-invoice was imported again.

@@ -1,6 +1,6 @@
 # 482: A later export posted an invoice that was refused as collected, assigned or paid
 
-- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/known-issues.md#what-no-input-shows). In release 0.4.0: partly fixed: see the open cases below.
+- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/promises.md#what-no-input-shows). In release 0.4.0: partly fixed: see the open cases below.
 - **Found by:** a model that tested imports on real nodes.
 - **Symptom:** An e-invoice of 1,000 with a direct debit is refused. The next export has no column for the means of payment, and posted
   it. 1,000 was set off. The same happened for a factored, card-paid or fully prepaid e-invoice, and after a CSV row with a direct debit or a payee.

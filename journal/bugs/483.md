@@ -1,6 +1,6 @@
 # 483: A corrected e-invoice left replaced debt clearable, or doubled it
 
-- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/known-issues.md#what-no-input-shows). In release 0.4.0: partly fixed: see the open case below.
+- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/promises.md#what-no-input-shows). In release 0.4.0: partly fixed: see the open case below.
 - **Found by:** a model that tested imports on real nodes.
 - **Symptom:** `INV-102` of 700 replaces `INV-101` of 1,000. An original that followed its correction was posted. Of two replaced invoices,
   only the first was held. An export that listed the debt as `INV-102` posted it a second time. The import suggested a payment of 1,000 for the hold.

@@ -1,6 +1,6 @@
 # 485: An invoice was not held when its row had another customer or currency
 
-- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/known-issues.md#what-no-input-shows). In release 0.4.0: partly fixed: see the open cases below. [488](488.md) has the case in which the date changes too.
+- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/promises.md#what-no-input-shows). In release 0.4.0: partly fixed: see the open cases below. [488](488.md) has the case in which the date changes too.
 - **Found by:** a model that tested imports on real nodes.
 - **Symptom:** `INV-101` of 1,000 is posted for Bakery. The next export has its number, total and date for Cafe as paid, for a name without a
   trustline with 400 open, or in USD. Nothing was held, and 1,000 was set off.

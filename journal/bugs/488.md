@@ -1,6 +1,6 @@
 # 488: An invoice whose customer and date both change is posted a second time
 
-- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/known-issues.md#what-no-input-shows). In release 0.4.0: open.
+- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/promises.md#what-no-input-shows). In release 0.4.0: open.
 - **Found by:** a model that tested imports on real nodes.
 - **Symptom:** `INV-101` of 1,000 is posted for Bakery. The next export has it for Cafe with a later date. It is posted there too, and without
   `--complete` Bakery's copy stays clearable.

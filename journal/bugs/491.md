@@ -1,6 +1,6 @@
 # 491: The credit note of an invoice that a verdict refuses lowered other debt
 
-- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/known-issues.md#what-no-input-shows). In release 0.4.0: partly fixed: see the open case below. It was a regression of the fixes of [482](482.md) and [484](484.md).
+- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/promises.md#what-no-input-shows). In release 0.4.0: partly fixed: see the open case below. It was a regression of the fixes of [482](482.md) and [484](484.md).
 - **Found by:** a model that tested the fixes of 480 to 485 on real nodes.
 - **Symptom:** A credit note of 300 without a reference cancels `INV-101`. After a complete export that omits both, the e-invoice was
   refused and the credit note was posted. The balance was 150 in place of 450. A day book did the same with a part of a factored invoice.

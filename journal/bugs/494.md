@@ -1,6 +1,6 @@
 # 494: An e-invoice with the buyer's legal name held its posted invoice
 
-- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/known-issues.md#what-no-input-shows). In release 0.4.0: partly fixed: see the open case below. It was a regression of the fix of [485](485.md).
+- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/promises.md#what-no-input-shows). In release 0.4.0: partly fixed: see the open case below. It was a regression of the fix of [485](485.md).
 - **Found by:** a model that tested the fixes of 480 to 485 on real nodes.
 - **Symptom:** An export posts `INV-101` for Bakery. Its e-invoice names J. Smith and Sons Limited, and all 500 was held until `--release`.
 - **Cause:** Every dated row whose customer has no trustline counted as a change of customer.

@@ -1,6 +1,6 @@
 # 495: A document that names a corrected invoice by its other number held nothing
 
-- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/known-issues.md#what-no-input-shows). In release 0.4.0: partly fixed: see the open case below. It is a further case of [483](483.md).
+- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/promises.md#what-no-input-shows). In release 0.4.0: partly fixed: see the open case below. It is a further case of [483](483.md).
 - **Found by:** a model that tested the fixes of 480 to 485 on real nodes.
 - **Symptom:** `INV-102` of 700 corrects `INV-101`, and the node has the 700 as `INV-101`. A credit note, a second correction or a paid row
   of `INV-102` held nothing, and 700 was set off. After two corrections, an older export posted the first number beside the last.

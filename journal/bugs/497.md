@@ -1,6 +1,6 @@
 # 497: A correction with long numbers left no note
 
-- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/known-issues.md#what-no-input-shows). In release 0.4.0: partly fixed.
+- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/promises.md#what-no-input-shows). In release 0.4.0: partly fixed.
 - **Found by:** a model that tested the fixes of 480 to 485 on real nodes.
 - **Symptom:** The original of a correction whose number has 71 characters was posted after it.
 - **Cause:** A note has 200 bytes, and the import ignored that this one was invalid.

@@ -1,6 +1,6 @@
 # 498: A correction that was imported again held its original again and suggested a payment
 
-- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/known-issues.md#what-no-input-shows). In release 0.4.0: partly fixed. An unrelated credit note of exactly the difference also counts as it, so `--release` frees the replaced debt.
+- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/promises.md#what-no-input-shows). In release 0.4.0: partly fixed. An unrelated credit note of exactly the difference also counts as it, so `--release` frees the replaced debt.
 - **Found by:** a model that tested the fixes of 480 to 485 on real nodes.
 - **Symptom:** After the difference was issued and the hold released, the same e-invoices held the original again. With both in one command,
   the import printed a payment command for it.

@@ -1,6 +1,6 @@
 # 670: A restore forgets a credit that waits for its invoice
 
-- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/known-issues.md#what-no-input-shows). In release 0.4.0: open. It is what remains of bug 666.
+- **Status:** [statements](../stated-accounts.md) replace the code described below; what remains is a [stated limit](../../docs/promises.md#what-no-input-shows). In release 0.4.0: open. It is what remains of bug 666.
 - **Found by:** the independent test of the operator's tools (a model).
 - **Symptom:** Another payer's credit names an invoice that is not posted yet, and the backup lacks it. After the restore, that invoice is posted without a hold.
 - **Cause:** Such a credit belongs to no trustline, so only the lost `transfers.sqlite` had it.
