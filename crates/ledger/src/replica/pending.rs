@@ -110,7 +110,7 @@ impl Replica {
             WaitReason::Connection
         } else if self.outbox.awaits_holders(position) {
             WaitReason::Holders
-        } else if pending.is_blocked && self.waits_for_peer_hold(pending.get_document()) {
+        } else if pending.is_blocked && self.waits_for_peer_hold(position, pending.get_document()) {
             WaitReason::PeerHold
         } else if !pending.is_blocked {
             WaitReason::Answer

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::outbox::PendingDocument;
 use super::restriction::Restriction;
 use super::{Phase, Replica};
-use crate::{Document, DocumentBody, Effects, HoldReason, LedgerEffect, LedgerMessage, Side};
+use crate::{Document, DocumentBody, DocumentKind, Effects, HoldReason, LedgerEffect, LedgerMessage, Side};
 
 /// The first ledger version with [`LedgerMessage::HoldQueued`].
 const HOLD_REPORT_VERSION: u16 = 11;
@@ -65,7 +65,28 @@ impl Replica {
     /// Returns whether the peer's finalizing documents must wait. They wait only for documents that never wait for them.
     fn has_preceding_hold(&self) -> bool {
         let mut holds = self.outbox.list_restrictions(Restriction::Hold, 0);
-        holds.any(|(_, pending)| pending.is_delayed_hold() && !is_finalizing(pending.get_document()))
+        holds.any(|(position, pending)| {
+            let document = pending.get_document();
+            // Either can wait for third firms for days, and neither lowers what the peer owes.
+            let is_unrelated = match document.body {
+                DocumentBody::PostedThrough { .. } => pending.is_blocked,
+                _ => {
+                    self.outbox.follows_unconfirmed(position)
+                        && document.get_restricted_debtor(self.side) == Some(self.side)
+                }
+            };
+            pending.is_delayed_hold()
+                && !is_finalizing(document)
+                && !is_unrelated
+                && !self.follows_finalizing(position, document)
+        })
+    }
+
+    /// Returns whether `document` at `position` is a hold behind a finalizing document, whose amount it could take.
+    fn follows_finalizing(&self, position: u64, document: &Document) -> bool {
+        let mut earlier =
+            self.outbox.list_restrictions(Restriction::Hold, 0).take_while(|(other, _)| *other < position);
+        document.get_kind() == DocumentKind::Hold && earlier.any(|(_, pending)| is_finalizing(pending.get_document()))
     }
 
     /// Returns whether the connected peer has queued a document that may lower or hold a debt.
@@ -73,9 +94,9 @@ impl Replica {
         self.precedence.has_received_hold
     }
 
-    /// Returns whether `document` must follow such a document of the peer.
-    pub(super) fn waits_for_peer_hold(&self, document: &Document) -> bool {
-        self.has_peer_hold() && is_finalizing(document)
+    /// Returns whether `document` at `position` must follow such a document of the peer.
+    pub(super) fn waits_for_peer_hold(&self, position: u64, document: &Document) -> bool {
+        self.has_peer_hold() && (is_finalizing(document) || self.follows_finalizing(position, document))
     }
 
     /// Handles [`LedgerMessage::HoldQueued`].

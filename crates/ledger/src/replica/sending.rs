@@ -86,7 +86,7 @@ impl Replica {
                 self.queue_document(position, clocks, effects);
             } else if depends_on_log(document) && self.waits_for_opening(position)
                 || self.follows_blocked_document(position, document)
-                || self.waits_for_peer_hold(document)
+                || self.waits_for_peer_hold(position, document)
                 || self.names_earlier_document(position, document, |named| named.is_blocked || named.is_paused)
             {
                 self.outbox.mark_sent(position);
