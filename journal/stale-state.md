@@ -28,6 +28,9 @@ Each key is a setting with a stamp, and `config-baseline.json` has the values of
 - The locator carries the stamps, because the asked partner can be later than the holders.
 - Merging the ports into every directory failed a test: an original that woke after its copy took the copy's port. Only a file from a backup or a partner takes ports and paths, and no hosted firm does.
 - `replace-key` makes the profile and the ports count as edits, since a thief may have stored later ones. The cost is that `restore` and `replace-key` keep the backup's name.
+- An edit and an override (`clearing on`, `off` or hours) are ordered by their stamps. Comparing only their values took a merged edit for a new one ([12507](bugs/12507.md)).
+- A file that no start has stamped (in a backup, or from 0.5.0) gets the latest stamp of the ledger beside it. The stamp 0 lost to that ledger ([12500](bugs/12500.md)), and the
+  present time overwrote later edits ([12503](bugs/12503.md)). The file's modification time was rejected, because copies change it.
 - The restart refused connections for a moment, which a polling client took for a failure. The API's socket now stays open across it.
 
 ## What stays open

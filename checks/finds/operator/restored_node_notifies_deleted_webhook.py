@@ -1,4 +1,5 @@
-"""The owner deletes a webhook after the last backup. After `restore` the node reports to it again while it waits for its holder."""
+"""The owner deletes a webhook after the last backup. After `restore` the node reports to it again while it waits for its holder.
+The node cannot know of the deletion yet, so it may report that it waits, but no other item and no partner."""
 
 import argparse
 import http.server
@@ -45,9 +46,11 @@ def run_scenario(options: argparse.Namespace) -> bool:
         holder.stop_process()
         notifications.clear()
         restore_node(firm, phrase, path)
-        wait_until(lambda: notifications, 5)
-        print(notifications)
-        return report_result("notifications at the deleted webhook", 0, len(notifications))
+        wait_until(lambda: len(notifications) > 1, 12)
+        items = [item for notification in notifications for item in notification["items"]]
+        values = [{key: value for key, value in item.items() if value and key != "message"} for item in items]
+        expected = [] if options.control else [{"kind": "restored"}]
+        return report_result("items at the deleted webhook", expected, values)
 
 
 run_main(run_scenario, control=0)

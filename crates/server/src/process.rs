@@ -265,7 +265,7 @@ async fn serve_node(
 fn load_settings(store: &mut Store, config: &Config) -> Result<(LocalSettings, PeerList), StoreError> {
     let reader = store.open_reader()?;
     let mut local_settings = LocalSettings::read(&reader)?;
-    // The file of a restored node may be older than the override, which has no effect until the two agree.
+    // A deletion would prevail over a later override that the holders of a restored node have yet to return.
     if reader.is_restored()? {
         return Ok((local_settings, PeerList::read(&reader)?));
     }

@@ -22,7 +22,7 @@ use crate::config::{
     CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, MAX_REPLACED_KEYS, generate_bound_token,
     generate_key_line, is_bound_token, load_identity, parse_identity, set_tokens,
 };
-use crate::config_merge::{ConfigStamps, mark_config_as_old};
+use crate::config_merge::{mark_config_as_old, read_backup_stamps};
 use crate::database::{self, LEDGER_FILE_NAME, StoreError};
 use crate::phrase::RecoveryPhrase;
 use crate::transfer_archive::{move_corrupt_transfers, restore_transfers};
@@ -92,7 +92,7 @@ pub fn restore_backup(
         fs::remove_file(&ledger_path).map_err(attach_path(&ledger_path))?;
     }
     if !is_export && !data_directory.join(CONFIG_FILE_NAME).exists() {
-        mark_config_as_old(data_directory, &config, &ConfigStamps::new(), &[])?;
+        mark_config_as_old(data_directory, &config, &read_backup_stamps(ledger.path(), &config)?, &[])?;
     }
     // The tokens precede the key, so that an old token is never valid with a newer key.
     if Config::load(data_directory).ok().as_ref() != Some(&own_config) {

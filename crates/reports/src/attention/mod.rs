@@ -329,6 +329,11 @@ impl AttentionItem {
         }
     }
 
+    /// Returns the item `restored` without a trustline, for a recipient that must learn nothing else.
+    pub fn for_restore() -> Self {
+        Self::for_node(AttentionKind::Restored, &[], RESTORED_MESSAGE)
+    }
+
     fn new(kind: AttentionKind, trustline: &Trustline, amount: Option<Amount>, message: String) -> Self {
         let PeerReference { trustline_id, peer_name, account_code } = trustline.get_peer_reference();
         Self {

@@ -14,7 +14,7 @@ use serde_json::json;
 use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
 use sinbrook_protocol::storage::{Record, format_setting_key};
 use sinbrook_protocol::{Amount, Time};
-use sinbrook_reports::attention::{AttentionFilter, AttentionKind};
+use sinbrook_reports::attention::{AttentionFilter, AttentionItem, AttentionKind};
 use sinbrook_reports::notices::{
     SetOffBill, SetOffCursors, find_unapproved_bills, get_first_provisional_date, list_set_off_bills,
 };
@@ -26,6 +26,7 @@ use self::delivery::{Notification, send_notification};
 use crate::{Service, ServiceError};
 
 const PROGRESS_SECTION: &str = "notifications";
+const ATTENTION_TITLES: (&str, &str) = ("attention", "needs attention");
 const CHECK_INTERVAL: Duration = Duration::from_mins(1);
 const RETRY_DELAY: Duration = Duration::from_mins(10);
 /// The most items of one notification. The rest follows in further ones.
@@ -125,9 +126,12 @@ impl Service {
             let service = self.clone();
             tasks.spawn(async move {
                 service.wait_for_holders().await;
+                // It is not stored, because that would replace the later progress of the record.
+                let mut is_wait_reported = false;
                 loop {
-                    // The owner may have deleted the channel since. The record's arrival starts these tasks again.
+                    // The owner may have deleted the channel since. The record's arrival restarts these tasks.
                     if service.is_awaiting_record().await {
+                        is_wait_reported = is_wait_reported || service.send_restore_notice(&channel).await.is_ok();
                         tokio::time::sleep(CHECK_INTERVAL).await;
                         continue;
                     }
@@ -168,6 +172,12 @@ impl Service {
         self.engine.update(|node| records.into_iter().for_each(|record| node.write_record(record))).await;
     }
 
+    /// Sends only the item `restored`, which has no business data.
+    async fn send_restore_notice(&self, channel: &NotificationChannel) -> Result<Timestamp, ServiceError> {
+        let item = AttentionItem::for_restore();
+        self.deliver_items(channel, ATTENTION_TITLES, item.message.clone(), json!([item])).await
+    }
+
     /// Sends each item that is new, or whose level has risen.
     async fn send_attention(&self, channel: &NotificationChannel, progress: &mut Progress) -> Result<(), ServiceError> {
         let (mut cursor, mut listed_keys) = (None, BTreeSet::new());
@@ -191,8 +201,7 @@ impl Service {
             for chunk in new_items.chunks(MAX_ITEM_COUNT) {
                 let items = Vec::from_iter(chunk.iter().map(|(item, ..)| item));
                 let text = Vec::from_iter(items.iter().map(|item| item.message.as_str())).join("\n");
-                progress.delivered_at =
-                    Some(self.deliver_items(channel, ("attention", "needs attention"), text, json!(items)).await?);
+                progress.delivered_at = Some(self.deliver_items(channel, ATTENTION_TITLES, text, json!(items)).await?);
                 chunk.iter().for_each(|(_, key, level)| progress.set_reported(key.clone(), *level));
             }
             let Some(next_cursor) = page.next_cursor else { break };

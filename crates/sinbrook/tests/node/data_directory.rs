@@ -391,7 +391,7 @@ fn files_of_release_0_4_0_move_into_the_ledger_after_a_fault_at_any_write() {
     let names = read_files(&node).into_iter().map(|(path, _)| path.file_name().unwrap().to_str().unwrap().to_owned());
     let mut names = Vec::from_iter(names.filter(|name| !name.contains(".sqlite")));
     names.sort();
-    assert_eq!(names, [CONFIG_FILE_NAME, "decisions.jsonl", IDENTITY_FILE_NAME]);
+    assert_eq!(names, ["config-baseline.json", CONFIG_FILE_NAME, "decisions.jsonl", IDENTITY_FILE_NAME]);
 
     // The owner cannot restore an encrypted backup before it has the phrase.
     for (name, expected_start) in [("plain", "SQLite"), ("encrypted", "age-")] {

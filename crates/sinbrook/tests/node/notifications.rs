@@ -12,7 +12,7 @@ use sinbrook_engine::transport::DisconnectionCause;
 
 use crate::answers::list_field;
 use crate::documents::Firms;
-use crate::recovery::has_attention_item;
+use crate::recovery::{has_attention_item, store_record, take_ledger};
 use crate::support::{allocate_loopback_address, wait_until};
 
 type Messages = Arc<Mutex<Vec<String>>>;
@@ -146,4 +146,28 @@ fn webhook_gets_each_bill_that_awaits_approval_and_a_refused_key() {
     mill.run_json(&["block", "Bakery"]);
     crate::relays::wait_for_cause(bakery, firms.trustline, DisconnectionCause::KeyRefused);
     wait_for_item("peer_offline");
+}
+
+#[test]
+fn restored_node_reports_only_that_it_waits_for_its_holder() {
+    let Firms { mill, bakery, .. } = &mut Firms::launch();
+    let (address, messages) = start_server(|stream| serve_http(stream, 200));
+    bakery.environment.push(("SINBROOK_NOTIFY_SECRET", "secret".into()));
+    bakery.run_json(&["notify", "webhook", &format!("http://{address}/hook")]);
+    store_record(bakery);
+    mill.stop(Signal::KILL);
+    bakery.run_json(&["limit", "Mill", "--accepted-limit", "1"]);
+    bakery.run_json(&["recovery-phrase"]);
+    let path = bakery.data_directory.join("firm.backup");
+    bakery.run_json(&["backup", path.to_str().unwrap()]);
+    bakery.stop(Signal::KILL);
+    take_ledger(bakery);
+    bakery.run_json(&["restore", path.to_str().unwrap()]);
+    bakery.start();
+    let find_notice = || messages.lock().unwrap().iter().find(|text| text.contains("\"restored\"")).cloned();
+    wait_until("the notification has arrived", || find_notice().is_some());
+    let text = find_notice().unwrap();
+    let notice: Value = serde_json::from_str(&text).unwrap();
+    assert_eq!((notice["items"].as_array().unwrap().len(), &notice["items"][0]["trustline_id"]), (1, &Value::Null));
+    assert!(!text.contains("Mill"), "{text}");
 }

@@ -32,8 +32,8 @@ pub use locator::list_seed_writes;
 pub use migration::check_conversion;
 pub(crate) use paths::get_wal_path;
 pub use reader::Reader;
-pub(crate) use schema::check_ledger;
 pub use schema::{FORMAT_VERSION, LEDGER_FILE_NAME};
+pub(crate) use schema::{check_ledger, decode_record_row};
 pub use writer::{Store, create_new_ledger, lock_directory};
 
 /// Why the ledger cannot be read or written.

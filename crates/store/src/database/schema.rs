@@ -161,7 +161,7 @@ pub(super) fn get_blob<'a>(row: &'a Row<'_>, index: usize) -> Result<&'a [u8], S
 }
 
 /// Decodes a row of `SELECT * FROM records`.
-pub(super) fn decode_record_row(row: &Row<'_>) -> Result<Record, StoreError> {
+pub(crate) fn decode_record_row(row: &Row<'_>) -> Result<Record, StoreError> {
     Ok(Record { key: row.get(0)?, stamp: Time(row.get(1)?), value: row.get(2)? })
 }
 
