@@ -63,6 +63,9 @@ def run_scenario(options):
             }
 
         expected = read_state()
+        # A thief may have set the IBAN in a record under a replaced key (bug 12504).
+        if not options.control:
+            expected["own IBAN"] = None
         destroy_directory(firm)
         network.nodes[3].start_process()
         print(run_cli(firm, "recover", "--partner", network.nodes[1].address, phrase=phrase).stdout)

@@ -294,3 +294,32 @@ fn record_outlasts_a_key_replacement_before_the_first_run() {
         }
     });
 }
+
+#[test]
+fn record_under_a_replaced_key_returns_no_bank_account_and_no_login() {
+    run_on_both_sides(|mut node, mut peer, trustline| {
+        let id = trustline.to_string();
+        exchange_invoices([&node, &peer], trustline, "saved");
+        node.run_json(&["bank-details", "--iban", "DE02100500000054540402"]);
+        node.run_json(&["approve-account", &id, "--iban", "DE02500105170137075030", "--yes"]);
+        node.run_json(&["login", "add", "thief", "--role", "owner", "--token"]);
+        node.client
+            .put::<Value>(&format!("/v1/trustlines/{id}/account-code"), &json!({"account_code": "C-4"}))
+            .unwrap();
+        crate::recovery::store_record(&node);
+        node.stop(Signal::KILL);
+        crate::recovery::take_ledger(&node);
+        // The local copy of the decisions has the login too.
+        fs::remove_file(node.data_directory.join("decisions.jsonl")).unwrap();
+        let new_key = replace_key(&mut node, &[]);
+        node.start();
+        peer.run_json(&["approve-key", &id, &new_key]);
+        wait_for_agreement(&node, &peer, trustline);
+        node.stop(Signal::TERM);
+        peer.stop(Signal::TERM);
+        let settings = sinbrook_store::local_settings::LocalSettings::load(&node.data_directory).unwrap();
+        assert_eq!(settings.account_codes[&trustline], "C-4");
+        assert_eq!(settings.bank_details, None);
+        assert_eq!((settings.bank_approvals.len(), settings.logins.len(), settings.credentials.len()), (0, 0, 0));
+    });
+}

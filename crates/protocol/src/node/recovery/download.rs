@@ -170,11 +170,13 @@ impl Node {
             };
             let is_new =
                 self.recovery.progress.get(&link).is_none_or(|progress| progress.sent_stamp < segment.header.stamp);
-            if is_new {
+            // A partner may approve the new key days after the restore has ended, and a thief chooses the stamps.
+            let is_late = download.has_replaced_key && !self.is_restored() && self.is_restored_since_upload(link);
+            if is_new && !is_late {
                 self.handle_newer_record(now, link, segment.header.stamp, !download.is_importing);
-            }
-            if is_new && download.has_replaced_key && !self.recovery.needs_confirmation {
-                self.require_confirmation(now);
+                if download.has_replaced_key && !self.recovery.needs_confirmation {
+                    self.require_confirmation(now);
+                }
             }
             if is_new && segment.header.is_log && !download.is_importing {
                 self.defer_download(link, download, [bytes].into_iter().chain(segments).collect());
@@ -198,7 +200,7 @@ impl Node {
             let progress = self.recovery.progress.get(&link);
             let signing_key = self.effects.signer.get_signing_key();
             let is_moved = self.find_record(MOVED_KEY).and_then(|record| record.value) == Some(signing_key.0.into());
-            let is_after_loss = is_moved || self.get_restored_at() > progress.map(|progress| progress.sent_stamp);
+            let is_after_loss = is_moved || self.is_restored_since_upload(link);
             let has_uploaded = progress.is_some_and(|progress| progress.signing_key == Some(signing_key));
             let is_unread = self.is_restored() || (self.is_holder(link) && is_after_loss && !has_uploaded);
             let keys = self.effects.signer.get_replaced_keys().iter().rev().filter(|_| is_unread);
@@ -208,7 +210,12 @@ impl Node {
         })
     }
 
-    /// Keeps the node in restored mode until its owner confirms, because it takes settings that a thief may have written.
+    /// Returns whether the last restore has started after this disk's last upload to `link`.
+    fn is_restored_since_upload(&self, link: LinkId) -> bool {
+        self.get_restored_at() > self.recovery.progress.get(&link).map(|progress| progress.sent_stamp)
+    }
+
+    /// Keeps the node in restored mode until its owner confirms, because it takes documents that a thief may have written.
     fn require_confirmation(&mut self, now: Time) {
         if !self.is_restored() {
             self.start_restored_mode(now);
@@ -295,7 +302,11 @@ impl Node {
             }
             match item {
                 Item::Setting(record) if is_new && is_report(&record) => download.record.reports.push(record),
-                Item::Setting(record) if is_new => self.effects.write(Write::MergeRecord(Box::new(record))),
+                Item::Setting(record) if is_new => {
+                    let record =
+                        if download.has_replaced_key { self.filter_untrusted_setting(record) } else { Some(record) };
+                    record.into_iter().for_each(|record| self.effects.write(Write::MergeRecord(record.into())));
+                }
                 Item::Trustline(peer_key, dial_address, peer_head) if is_new => {
                     let link = self.restore_trustline(peer_key, dial_address);
                     peer_head.into_iter().for_each(|signed| download.add_head(link, signed.head));
@@ -385,6 +396,7 @@ impl Node {
             record,
             log_counts,
             has_foreign_logs,
+            has_replaced_key,
             mut recent_parts,
             mut heads,
             ..
@@ -408,7 +420,7 @@ impl Node {
             .for_each(|(&other, count)| self.write_value(format_link_key(&prefix, other), count));
         self.recovery.changes.set_holder_state(link, max_stamp, log_counts);
         if let Some(stamp) = new_stamp {
-            self.recovery.fetched_records.push(FetchedRecord { stamp, ..record });
+            self.recovery.fetched_records.push(FetchedRecord { stamp, has_replaced_key, ..record });
             self.announce_recovered_settings();
         }
         // A holder that lacks only segments which it has never confirmed has lost nothing.

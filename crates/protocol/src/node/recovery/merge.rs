@@ -4,16 +4,38 @@
 
 use std::collections::BTreeMap;
 
+use serde_json::Value;
+
 use super::RECOVERED_UNTIL_KEY;
+use super::download::CONFLICT_SECTION;
 use super::endings::{Ending, Endings, hash_number, parse_ending_key};
 use crate::lift::Split;
 use crate::node::{DisconnectReason, Node};
-use crate::storage::{OutboxRecord, Record, Refusal, Write, format_setting_key, get_prefix_end};
+use crate::recovery::{ENDED_SECTION, PEER_KEY_SECTION};
+use crate::storage::{OutboxRecord, Record, Refusal, SETTING_PREFIX, Write, format_setting_key, get_prefix_end};
 use crate::{LinkId, PublicKey, Time, wire};
 
 const SPLIT_SECTION: &str = "splits";
 /// The record has the latest splits, at about 250 bytes each.
 const MAX_SPLIT_COUNT: usize = 1000;
+
+/// The section with the blocks that cover every key of a peer, by trustline.
+const UNKEYED_BLOCK_SECTION: &str = "contacts/unkeyed_blocks";
+/// The sections and keys that a record under a replaced key may set or delete. None may name a bank account to pay, grant
+/// access or send data. So `payment_runs` is here, but not the files of those runs.
+const UNTRUSTED_ALLOW_LIST: [&str; 9] = [
+    CONFLICT_SECTION,
+    ENDED_SECTION,
+    SPLIT_SECTION,
+    "contacts/account_codes",
+    "contacts/export_closings",
+    "contacts/export_times",
+    "contacts/forced_withdrawals",
+    "contacts/set_off_exports",
+    "payment_runs",
+];
+/// The sections in which such a record may set a value, but delete none.
+const RESTRICTION_SECTIONS: [&str; 2] = [UNKEYED_BLOCK_SECTION, "contacts/write_offs"];
 
 /// A split with the peer's key of each edge, because another disk numbers its links differently.
 type StoredSplit = (Split, [Option<PublicKey>; 2]);
@@ -29,6 +51,8 @@ pub(super) struct FetchedRecord {
     pub documents: BTreeMap<(LinkId, u64), FetchedDocument>,
     /// It has a segment that this node cannot use, so the earlier ones may be of any age.
     pub is_damaged: bool,
+    /// It has a segment under a replaced key, which a thief may have written.
+    pub has_replaced_key: bool,
     /// The settings that add to a list of the owner's, in the transaction that stores them.
     pub reports: Vec<Record>,
 }
@@ -41,6 +65,28 @@ pub(super) fn is_report(record: &Record) -> bool {
 }
 
 impl Node {
+    /// Returns what may be merged of the setting `record`, which is under a replaced key. A thief may have written it, so
+    /// the default is `None`. Of the decisions about a peer's keys only a block in effect remains.
+    pub(super) fn filter_untrusted_setting(&self, record: Record) -> Option<Record> {
+        let key = record.key.strip_prefix(SETTING_PREFIX)?;
+        let has_key =
+            |section: &&str| key.strip_prefix(*section).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'));
+        if UNTRUSTED_ALLOW_LIST.iter().any(has_key)
+            || (record.value.is_some() && RESTRICTION_SECTIONS.iter().any(has_key))
+        {
+            return Some(record);
+        }
+        let id = record.key.strip_prefix(&format_setting_key(PEER_KEY_SECTION, ""))?;
+        let peer_keys: Value = serde_json::from_slice(record.value.as_ref()?).ok()?;
+        let (approved_key, block) = (&peer_keys["approved_key"], &peer_keys["block"]);
+        let is_in_effect = block.is_object() && (approved_key.is_null() || *approved_key == block["signing_key"]);
+        (is_in_effect && self.find_record(&record.key).is_none_or(|own| own.stamp < record.stamp)).then(|| Record {
+            key: format_setting_key(UNKEYED_BLOCK_SECTION, id),
+            stamp: record.stamp,
+            value: Some(block.to_string().into()),
+        })
+    }
+
     /// Reports `split` to the owner, also after the loss of the disk. A catch-up of both logs finds it again, which keeps
     /// its first time.
     pub(in crate::node) fn record_split(&mut self, mut split: Split) {
@@ -71,10 +117,18 @@ impl Node {
         self.apply_endings(&endings);
         self.restore_reports(reports);
         self.load_former_holders();
-        for FetchedRecord { stamp, documents, is_damaged, .. } in records {
+        for FetchedRecord { stamp, documents, is_damaged, has_replaced_key, .. } in records {
             for ((link, position), (_, bytes)) in documents {
                 let Ok(record) = wire::decode(&bytes) else { continue };
-                let record = OutboxRecord { precedes_missing_entries: is_damaged, ..record };
+                let mut record = OutboxRecord { precedes_missing_entries: is_damaged, ..record };
+                // No confirmation follows that would cover a thief's document, so it is listed as refused and never sent.
+                if has_replaced_key && !self.is_restored() {
+                    let document = &record.submission.document;
+                    if self.find_pending_document(link, document.get_kind(), &document.number).is_some() {
+                        continue;
+                    }
+                    record.is_outdated = true;
+                }
                 self.restore_document(now, (link, position), record, endings.get(&link));
             }
             self.recovery.recovered_until = self.recovery.recovered_until.max(Some(stamp));
