@@ -7,3 +7,4 @@
 - **Fix:** The repeat gets the refusal if that is under a minute old, the synced log gives the same cause, and no other document is undecided. Any other repeat is decided again.
 - **Cost:** One validation for such a repeat. Not measured.
 - **Test:** `regression_seeds_of_repeated_refusals_break_no_promise`.
+- **Also:** Seed 42,000,178 of `lost_directories_within_a_week`, which has such a disk too, was not idle in time. It passes with the fix, and was not traced further.

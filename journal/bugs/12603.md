@@ -1,8 +1,8 @@
-# 12603: Three seeds with lost directories clear too little, or are not idle in time
+# 12603: A short loop through an excess over a limit hides a longer one
 
-- **Status:** open, and only partly traced. It costs time, and no amount is wrong.
-- **Found by:** 2,000 fresh seeds of each set with lost directories.
-- **Seed 42,000,554** of `lost_directories_beside_open_restores` cancels 75% of new debt. A loop of three firms is lifted instead of one of four, as in [9604](9604.md). A `set_off` follows at once, which suggests an excess over a limit; no later lift can undo one on such a trustline.
-- **Seed 42,001,832** of that set cancels 81.4%. Two clocks have stepped back by minutes, as in [9603](9603.md). It was not traced further.
-- **Seed 42,000,178** of `lost_directories_within_a_week` has timers at one firm. Its last frames are `Outage` floods and plans, as in [9605](9605.md). It was not traced further.
-- **Test:** `new_cycles_after_lost_directories_beside_open_restores_keep_p5` runs the first seed, and is expected to fail.
+- **Status:** fixed on trustlines with ledger version 11.
+- **Found by:** seeds 42,000,554, 42,001,832 and 43,000,981 of `lost_directories_beside_open_restores`, which cancelled 75%, 81% and 41% of new debt.
+- **Cause:** Loop detection took a trustline with `over_limit` for one on which a later lift can undo an earlier one. But the next `set_off` gives the freed room to the excess, so no restore fits. Version 11 makes an excess common, because no limit refuses a payment.
+- **Fix:** `can_undo_lifts` is false while there is an excess.
+- **Cost:** Loops through such a trustline are treated as those without corrections. Not measured.
+- **Test:** `short_loop_through_an_excess_over_a_limit_does_not_hide_a_longer_one`.

@@ -101,7 +101,10 @@ impl TrustlineState {
                 || (self.get_debt(debtor) >= Amount::ZERO
                     && get_spare(debtor) >= get_spare(debtor.get_opposite()).max(Amount::ZERO))
         };
-        let is_reversible = |debtor| self.get_debt(debtor) <= self.get_limit(debtor) && is_covered(debtor);
+        // An excess takes the room that a cancel frees. Both ends must agree, and release 0.5.0 ignores it.
+        let has_excess = |debtor| self.has_version_11_rules() && self.get_over_limit_amount(debtor) > Amount::ZERO;
+        let is_reversible =
+            |debtor| self.get_debt(debtor) <= self.get_limit(debtor) && !has_excess(debtor) && is_covered(debtor);
         self.allows_corrections() && self.is_open() && Side::ALL.into_iter().all(is_reversible)
     }
 

@@ -322,12 +322,14 @@ fn regression_seed_of_a_lost_edge_breaks_no_promise() {
 fn regression_seeds_of_repeated_refusals_break_no_promise() {
     [42_000_576, 42_001_369, 42_001_921].into_iter().for_each(|seed| super::run_small_seed(seed, Severity::Overdue));
     Scenario::with_losses(42_001_798, &[Severity::Overdue]).run().unwrap();
+    Scenario::with_losses(42_000_178, WORKING_WEEK).run().unwrap();
 }
 
 #[test]
-#[should_panic(expected = "bug 12603: P5")]
-fn new_cycles_after_lost_directories_beside_open_restores_keep_p5() {
-    restores::run_restore_rounds(Scenario::with_losses(42_000_554, restores::SEVERITIES)).expect("bug 12603");
+fn short_loop_through_an_excess_over_a_limit_does_not_hide_a_longer_one() {
+    for seed in [42_000_554, 42_001_832, 43_000_981] {
+        restores::run_restore_rounds(Scenario::with_losses(seed, restores::SEVERITIES)).unwrap();
+    }
 }
 
 #[test]
