@@ -12,12 +12,12 @@ use sinbrook_sqlite::row_store;
 use super::snapshot::read_state;
 use super::{DeferredError, ReportError, Snapshot, Trustline};
 
-/// Returns an entry that finalizes the provisional amount of `state` at `time`. No log gets it.
-pub(super) fn build_finalization(state: &TrustlineState, time: Time) -> Entry {
+/// Returns an entry that finalizes the provisional amount of `state` at `time` under `rules`. No log gets it.
+pub(super) fn build_finalization(state: &TrustlineState, time: Time, rules: EntryRules) -> Entry {
     // No saved document has the hash of the log that includes it as its number.
     let document = Document { number: state.head.hash.to_string(), body: DocumentBody::Finalize };
     let (booked_at, operation) = (time.max(state.booked_at), Operation::Document(document));
-    Entry { booked_at, origin: Origin::Sequencer, rules: EntryRules::LATEST, operation }
+    Entry { booked_at, origin: Origin::Sequencer, rules, operation }
 }
 
 impl Trustline {
@@ -39,7 +39,7 @@ impl Trustline {
             let mut state = read_state(&snapshot.connection, self)?;
             // Each entry finalizes one direction. A rejection means that restores have reserved all of it.
             for _ in Side::ALL {
-                state.apply(&build_finalization(&state, state.booked_at), &mut dry_run).ok();
+                state.apply(&build_finalization(&state, state.booked_at, EntryRules::LATEST), &mut dry_run).ok();
             }
             credits = get_credits(&state);
         }

@@ -1,7 +1,7 @@
 //! Applies entries with the ledger's own rule, and records what each does to the balance.
 
 use rusqlite::{Connection, Result, params};
-use sinbrook_protocol::ledger::{Applied, Entry, Operation, Outcome, Reservation, Side, TrustlineState};
+use sinbrook_protocol::ledger::{Applied, Entry, EntryRules, Operation, Outcome, Reservation, Side, TrustlineState};
 use sinbrook_protocol::{Amount, LinkId, Time, TrustlineId};
 use sinbrook_sqlite::row_store;
 use sinbrook_sqlite::sql::execute_statement;
@@ -137,12 +137,15 @@ impl<'a> BookedLog<'a> {
     ) -> Result<TrustlineState, ReportError> {
         self.spill_rows(MAX_STORED_ROWS)?;
         let state = self.state.clone();
-        // Each entry finalizes one direction.
-        for debtor in Side::ALL {
-            let Some(time) = assumed_final_at.filter(|_| state.get_provisional_amount(debtor) > Amount::ZERO) else {
-                continue;
-            };
-            match self.book_entry(&build_finalization(&self.state, time), find_document) {
+        // Stored books, exported notices and signed statements have this result, so it must depend on the log alone,
+        // never on `EntryRules::LATEST`. Each entry finalizes one direction, and release 0.5.0 assumes one entry.
+        let (rules, max_entry_count) = match state.accepts_rules(EntryRules::Version10) {
+            true => (EntryRules::Version10, 1),
+            false => (EntryRules::Version11, 2),
+        };
+        let debtors = Side::ALL.into_iter().filter(|debtor| state.get_provisional_amount(*debtor) > Amount::ZERO);
+        for time in debtors.filter_map(|_| assumed_final_at).take(max_entry_count) {
+            match self.book_entry(&build_finalization(&self.state, time, rules), find_document) {
                 // Restores have reserved all of it.
                 Ok(_) | Err(ReportError::Rejected(_)) => {}
                 Err(error) => return Err(error),

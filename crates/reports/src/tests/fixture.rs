@@ -100,6 +100,7 @@ impl Network {
             rules: match self.ledger_version {
                 ..4 => EntryRules::Version3,
                 4..7 => EntryRules::VERSION_4,
+                10 => EntryRules::Version10,
                 _ => EntryRules::LATEST,
             },
             operation,

@@ -4,7 +4,7 @@ use std::io::Cursor;
 
 use serde_json::{Value, json};
 use sinbrook_protocol::ledger::{
-    Direction, Document, DocumentBody, HoldReason, Operation, Rejection, Reserve, Setting, Side,
+    Direction, Document, DocumentBody, HoldReason, Operation, Rejection, Reserve, Setting, Side, Source,
 };
 use sinbrook_protocol::{Amount, Time};
 
@@ -222,4 +222,42 @@ fn provisional_amounts_of_a_departed_peer_are_final_in_both_directions() {
     network.departures.insert(network.get_trustline_id(1), Time(network.now.0));
     let rows = export_days(&network, &mut SetOffExports::default(), [1, 2, 3]);
     assert_eq!(rows, ["01 60.00 S1", "01 40.00 S2", "01 -30.00 B1"]);
+}
+
+/// Returns the rows that the first firm exports after `append_entries` and the peer's departure, for a log with the
+/// rules of `ledger_version`. Its statement must verify.
+fn export_departed_peer(ledger_version: u16, append_entries: fn(&mut Network)) -> Vec<String> {
+    let mut network = Network::new(&["Mill", "Bakery"]);
+    network.ledger_version = ledger_version;
+    network.issue_document(0, 1, "S1", build_invoice(100, 40));
+    network.append_lift(0, 1, 1, 100);
+    append_entries(&mut network);
+    network.departures.insert(network.get_trustline_id(1), Time(network.now.0));
+    describe_statement(&network, Period::default());
+    export_days(&network, &mut SetOffExports::default(), [1, 2, 3])
+}
+
+#[test]
+fn log_of_version_10_assumes_the_finalization_of_one_direction() {
+    let append_opposite_lift = |network: &mut Network| {
+        network.issue_document(1, 0, "B1", build_invoice(50, 10));
+        network.append_lift(1, 0, 2, 30);
+    };
+    let [old_rows, new_rows] = [10, 11].map(|version| export_departed_peer(version, append_opposite_lift));
+    assert_eq!(new_rows, ["01 100.00 S1", "01 -30.00 B1"]);
+    assert!(old_rows.len() == 1 && new_rows.contains(&old_rows[0]), "{old_rows:?}");
+}
+
+#[test]
+fn assumed_finalization_has_the_rules_of_the_log() {
+    let change_source = |network: &mut Network| {
+        submit_document(network, 0, DocumentBody::Source { source: Source::Books, posted_through: None }).unwrap();
+    };
+    let finalize_after_change = |network: &mut Network| {
+        submit_document(network, 0, DocumentBody::Source { source: Source::Books, posted_through: None }).unwrap();
+        submit_document(network, 0, DocumentBody::Finalize).unwrap();
+    };
+    let assumed_rows = [10, 11].map(|version| export_departed_peer(version, change_source));
+    assert_eq!(assumed_rows, [10, 11].map(|version| export_departed_peer(version, finalize_after_change)));
+    assert_ne!(assumed_rows[0], assumed_rows[1]);
 }
