@@ -6,3 +6,4 @@
 - **Cause:** The excess is `over_limit`. A lift cancels only the balance, the next `set_off` refills that up to the limit, and the next batch plans another lift. Statements and bank rows could always cause an excess. From ledger version 11 on, typed payments and credit notes can too.
 - **Not fixed:** A cancel would have to take the excess too, which changes the capacity, the exposure and the commit in the ledger and in both checkers. Admitting the excess only once a day would end the traffic, but clear it over years. Neither was built. A higher limit ends it at once.
 - **Test:** `payment_far_beyond_a_limit_of_two_cents_is_cleared_within_ten_minutes` is expected to fail.
+- **Also seen:** Seed 44,001,349 of `blocked_keys_beside_other_faults` repeats a lift of 16.68 every 70 s. It was not traced further.

@@ -6,4 +6,3 @@
 - **Cause:** A refusal leaves no entry, so the returned log still extends the current one. Holders get entries within seconds now, so they return some more often than before.
 - **Not fixed:** Dropping the returned entries would lose documents that were answered as saved, this one included. Refusing nothing until every holder has answered would let one absent firm stop the trustline, and an old disk need not know of its loss.
 - **Test:** `late_holder_returns_no_document_that_was_refused_after_a_double_loss` is expected to fail.
-- **Also seen:** In seed 42,001,430 of `lost_directories_within_a_week`, a repeated invoice is refused while the log is empty. It is proposed again and saved once the last holder is back.
