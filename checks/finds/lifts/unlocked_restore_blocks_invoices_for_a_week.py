@@ -37,7 +37,7 @@ def run_trial(options, base_port):
         position = loop.index(list_initiators()[0])
         loop = loop[position:] + loop[:position]
         edges = [edge for edge in itertools.pairwise(loop) if 2 in edge]
-        if not edges:
+        if not edges or loop[6] in edges[0]:
             return None
         customer, supplier = edges[0]
         nodes[loop[6]].set_paused(True)
