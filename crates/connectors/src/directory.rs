@@ -190,7 +190,10 @@ impl DirectorySettings {
             write_private_file(&self.path.join(RECORD_DIRECTORY), PAYABLES_MARKER_FILE, "")?;
         }
         let needs_payables = marker_path.exists();
-        let last_day = exports[0].keys().copied().rfind(|day| !needs_payables || exports[1].contains_key(day));
+        // Payables may follow their receivables until the next export, which shows that they have another schedule.
+        let is_delivered =
+            |day: &Date| !needs_payables || exports[1].contains_key(day) || exports[0].keys().next_back() > Some(day);
+        let last_day = exports[0].keys().copied().rfind(is_delivered);
         let last_day = last_day.unwrap_or(booked_day).max(booked_day);
         let kinds = if needs_payables { "both receivables and payables" } else { "receivables" };
         if last_day < subtract_days(request.today, MAX_EXPORT_AGE_DAYS) {
@@ -207,8 +210,11 @@ impl DirectorySettings {
         for (side, exports) in sides.into_iter().zip(&exports) {
             let format = FormatOptions { side: Some(side), ..request.format.clone() };
             let read_export = |name, booked_at| self.read_export(&self.path.join(name), format.clone(), booked_at);
-            let previous_name = exports.range(..last_day).next_back().map(|(_, names)| &names[0]);
-            let previous = previous_name.and_then(|name| read_export(name, SystemTime::UNIX_EPOCH).ok()?);
+            let earlier_exports = exports.range(..last_day).rev();
+            let mut earlier = earlier_exports.map(|(_, names)| read_export(&names[0], SystemTime::UNIX_EPOCH).ok()?);
+            let (previous, second_previous) = (earlier.next().flatten(), earlier.next().flatten());
+            // No two exports in a row wait, because a list can lose its last rows on each day.
+            let previous = previous.filter(|file| !second_previous.is_some_and(|older| may_be_cut(file, &older)));
             for name in exports.get(&last_day).into_iter().flatten() {
                 let Some(file) = read_export(name, booked_at)? else { return Ok(missing) };
                 if previous.as_ref().is_some_and(|previous| may_be_cut(&file, previous)) {
