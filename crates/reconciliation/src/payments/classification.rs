@@ -316,11 +316,30 @@ impl<'a> Classifier<'a> {
             payables.retain(|invoice| party.get_link().is_none_or(|link| link == invoice.link));
             // A supplier may confirm a cheque before the bank debits it. The next instalment names an open invoice.
             let may_be_cheque = payables.iter().all(|invoice| !invoice.is_open);
+            // A run's reference beside an invoice that the run has not announced is a copied text.
+            let has_run_text = |item: &KnownNumber| {
+                let invoices = &self.get_announcement(item).invoices;
+                is_run_reference(&item.number) && payables.iter().all(|invoice| invoices.contains(&invoice.number))
+            };
             quoted.retain(|item| {
-                let day_count = if may_be_cheque && !is_run_reference(&item.number) { MAX_TRANSFER_DAYS } else { 0 };
-                self.may_be_announced(transaction, item, day_count)
+                let may_be_late = may_be_cheque && (!is_run_reference(&item.number) || has_run_text(item));
+                self.may_be_announced(transaction, item, if may_be_late { MAX_TRANSFER_DAYS } else { 0 })
             });
             let covered = self.take_announcements(transaction, &mut quoted, debited);
+            // Only the excess of a run's debit counts. `cap.rs` would deduct the announcement again from an excess that
+            // reaches its amount, so such a debit is reported in full.
+            let announced_amount = match quoted[..] {
+                [run]
+                    if covered.is_empty()
+                        && has_run_text(run)
+                        && payee.get_link() == Some(run.link)
+                        && (Amount(1)..run.amount).contains(&(-transaction.amount - run.amount)) =>
+                {
+                    debited.insert((run.link, run.number.clone()));
+                    run.amount
+                }
+                _ => Amount::ZERO,
+            };
             let is_announced = |invoice: &KnownNumber| {
                 let mut announcements = covered.iter().filter(|item| item.link == invoice.link);
                 announcements.any(|item| self.get_announcement(item).invoices.contains(&invoice.number))
@@ -344,9 +363,8 @@ impl<'a> Classifier<'a> {
                             || (receivables.is_empty() && transaction.reference.contains(char::is_numeric)))
                 }
             };
-            parts.extend(
-                self.split_transaction(transaction, payee, &payables, Role::OwnDebit).into_iter().filter(may_pay),
-            );
+            let debits = self.split_transaction(transaction, payee, &payables, Role::OwnDebit).into_iter();
+            parts.extend(debits.filter(may_pay).map(|part| Part { amount: part.amount - announced_amount, ..part }));
         }
         if parts.is_empty() && transaction.is_reversal && party.links.is_empty() {
             // These peers know the amount, since each has paid it.
