@@ -1,0 +1,8 @@
+# 12705: A bank's charge keeps a whole debit pending
+
+- **Status:** open.
+- **Found by:** a tester, which is a model.
+- **Symptom:** With `typed`, the supplier books 495.00 of a debit of 500.00 and credits 5.00. Later runs leave out 500.00 until the customer dismisses the debit. Release 0.5.0 does not have it.
+- **Cause:** `take_entered_payments` is all or nothing, and counts no credit note.
+- **Not fixed:** Not attempted yet.
+- **Test:** `checks/finds/payrun/bank_charge_keeps_a_debit_pending_for_good.py` is expected to fail.
