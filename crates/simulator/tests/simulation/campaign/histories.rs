@@ -38,14 +38,14 @@ fn draw_firm_count(random: &mut Random) -> u32 {
 }
 
 /// Returns a loop through `length` random ones of `firms`.
-fn draw_cycle(random: &mut Random, firms: Range<u32>, length: usize) -> Vec<Edge> {
+pub fn draw_cycle(random: &mut Random, firms: Range<u32>, length: usize) -> Vec<Edge> {
     let mut firms = Vec::from_iter(firms);
     firms.shuffle(random);
     (0..length).map(|index| (firms[index], firms[(index + 1) % length])).collect()
 }
 
 /// Returns the edges of `cycles` whose trustlines are not yet in `pairs`, and adds those.
-fn take_new_edges(pairs: &mut BTreeSet<Edge>, cycles: &[Vec<Edge>]) -> Vec<Edge> {
+pub fn take_new_edges(pairs: &mut BTreeSet<Edge>, cycles: &[Vec<Edge>]) -> Vec<Edge> {
     let edges = cycles.iter().flatten().copied();
     edges.filter(|&(first, second)| pairs.insert((first.min(second), first.max(second)))).collect()
 }

@@ -6,6 +6,7 @@
 mod answers;
 mod faults;
 mod histories;
+mod honest_networks;
 mod losses;
 mod office_hours;
 mod queued_holds;
