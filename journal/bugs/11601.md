@@ -2,7 +2,8 @@
 
 - **Status:** open. The table describes commit 3634e900.
 - **Found by:** a tester, which is a model, in the history and the code.
-- **Not fixed:** Not attempted yet. Each needs its bound restored, or its case listed as a bug.
+- **Narrowed:** 11607. `check_late_commits` now excuses a late commit only for a split of the same lift, or a lost disk or trustline among its firms. 1,200 fresh seeds past the deadlines and 600 of each set with lost directories pass. The 45 s beside a restored node remain.
+- **Not fixed:** The others are not attempted yet. Each needs its bound restored, or its case listed as a bug.
 - **Test:** None.
 
 | Bug | What was loosened | Evidence |

@@ -32,7 +32,7 @@ use recorder::Recorder;
 use sinbrook_protocol::Time;
 use sinbrook_protocol::node::Statistics;
 use sinbrook_protocol::recovery::LOG_UPLOAD_DELAY;
-use sinbrook_simulator::checker::{HistoryReport, LiftEdge, LogSummary, check_history};
+use sinbrook_simulator::checker::{HistoryReport, LogSummary, check_history};
 use sinbrook_simulator::report::compute_percent;
 use sinbrook_simulator::simulator::{CrashKind, Fault, FaultKind, Options, Simulation};
 use trade::Trade;
@@ -250,19 +250,7 @@ impl Scenario {
         if let Some(losses) = &self.injector.losses {
             losses.check_outcome(&self.simulation, counts)?;
         }
-        // An abort at a deadline unlocks the next edge. If a disk loses that abort, a late commit avoids a split.
-        let has_lost_disk =
-            self.simulation.get_faults().iter().any(|fault| fault.kind.get_rolled_back_firm().is_some());
-        let is_overdue =
-            |edge: &LiftEdge, time: Time| has_lost_disk && time - edge.reserved_at > splits::RECOVERY_PERIOD;
-        let edges = summaries.iter().flat_map(|summary| &summary.lift_edges).filter(|edge| edge.is_committed());
-        let late_commit_count =
-            edges.filter(|edge| edge.unlocked_at.is_some_and(|time| !is_overdue(edge, time))).count();
-        // A node cancels a lift whose upstream edge is lost, and a late holder may return that edge.
-        ensure!(
-            late_commit_count == 0 || !history.splits.is_empty() || !faults.lost_trustlines.is_empty(),
-            "late commit: an unlocked edge has committed"
-        );
+        resolution::check_late_commits(&self.simulation, &summaries, &history, &faults)?;
         splits::check_splits(&self.simulation, &summaries, &history, counts)?;
         resolution::check_resolution_times(&self.simulation, &summaries, &faults)?;
         if self.injector.severity == Severity::Single {

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use sinbrook_simulator::checker::{FaultHistory, LiftEdge, LiftKey, LogSummary, get_resolution_timeout};
+use sinbrook_simulator::checker::{FaultHistory, HistoryReport, LiftEdge, LiftKey, LogSummary, get_resolution_timeout};
 use sinbrook_simulator::simulator::{CONFIRMATION_DELAY, Fault, FaultKind, Simulation};
 
-use super::splits::is_separating;
+use super::splits::{RECOVERY_PERIOD, is_separating};
 use crate::support::HOUR;
 
 /// One fault holds the other edges of a loop of up to 12 hops for at most this long.
@@ -17,6 +17,45 @@ pub const MAX_LINK_DELAY: Duration = Duration::from_millis(30);
 
 fn get_duration(edge: &LiftEdge) -> Duration {
     edge.settlement.map_or(Duration::MAX, |settlement| settlement.settled_at - edge.reserved_at)
+}
+
+/// Returns the edges and the firms of each lift.
+fn group_by_lift(summaries: &[LogSummary]) -> BTreeMap<LiftKey, (Vec<&LiftEdge>, BTreeSet<u32>)> {
+    let mut lifts: BTreeMap<LiftKey, (Vec<&LiftEdge>, BTreeSet<u32>)> = BTreeMap::new();
+    for summary in summaries {
+        for edge in &summary.lift_edges {
+            let (edges, firms) = lifts.entry(edge.lift).or_default();
+            edges.push(edge);
+            firms.extend([summary.firm, summary.peer]);
+        }
+    }
+    lifts
+}
+
+/// Checks that an unlocked edge has committed only where a lost disk or a split of that same lift explains it.
+pub fn check_late_commits(
+    simulation: &Simulation,
+    summaries: &[LogSummary],
+    history: &HistoryReport,
+    faults: &FaultHistory,
+) -> anyhow::Result<()> {
+    for (lift, (edges, firms)) in group_by_lift(summaries) {
+        // An abort at a deadline unlocks the next edge. If a disk loses that abort, a late commit avoids a split.
+        let mut rolled_back_firms =
+            simulation.get_faults().iter().filter_map(|fault| fault.kind.get_rolled_back_firm());
+        let has_lost_disk = rolled_back_firms.any(|firm| firms.contains(&firm));
+        let is_late = |edge: &&LiftEdge| {
+            edge.is_committed()
+                && edge.unlocked_at.is_some_and(|time| !has_lost_disk || time - edge.reserved_at <= RECOVERY_PERIOD)
+        };
+        // A node cancels a lift whose upstream edge is lost, and a late holder may return that edge.
+        let has_lost_edge = faults.lost_trustlines.iter().any(|ends| ends.iter().all(|firm| firms.contains(firm)));
+        ensure!(
+            !edges.iter().any(is_late) || has_lost_edge || history.splits.iter().any(|split| split.lift == lift),
+            "late commit: an unlocked edge of lift {lift} has committed"
+        );
+    }
+    Ok(())
 }
 
 /// Returns the number of lifts that had a reservation open for over an hour.
@@ -31,18 +70,10 @@ pub fn check_resolution_times(
     summaries: &[LogSummary],
     history: &FaultHistory,
 ) -> anyhow::Result<()> {
-    let mut lifts: BTreeMap<LiftKey, (Vec<&LiftEdge>, BTreeSet<u32>)> = BTreeMap::new();
-    for summary in summaries {
-        for edge in &summary.lift_edges {
-            let (edges, firms) = lifts.entry(edge.lift).or_default();
-            edges.push(edge);
-            firms.extend([summary.firm, summary.peer]);
-        }
-    }
     let mut faults: Vec<&Fault> = simulation.get_faults().iter().collect();
     faults.sort_by_key(|fault| fault.start);
     let is_affected = |fault, firm| simulation.get_peers(firm).into_iter().any(|peer| is_separating(fault, firm, peer));
-    for (lift, (edges, firms)) in lifts {
+    for (lift, (edges, firms)) in group_by_lift(summaries) {
         let timeout = get_resolution_timeout(edges[0].hop_count)
             + history.get_lost_edge_delay(firms.iter().copied(), edges.len(), edges[0].hop_count);
         for edge in edges.into_iter().filter(|edge| get_duration(edge) > timeout) {
