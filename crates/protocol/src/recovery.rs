@@ -38,6 +38,12 @@ pub const LOG_UPLOAD_DELAY: Duration = Duration::from_mins(5);
 pub const ADDRESS_SECTION: &str = "addresses";
 /// The section with the driver's decisions about the keys of each peer, by trustline.
 pub const PEER_KEY_SECTION: &str = "contacts/peer_keys";
+/// Starts the key of the local record of the last segment that each holder was sent.
+pub const PROGRESS_PREFIX: &str = "local/progress/";
+/// Starts the key of each segment that a node holds.
+pub const SEGMENT_PREFIX: &str = "held/segment/";
+/// Starts the key of the record of their sizes, for each owner.
+pub const ACCOUNT_PREFIX: &str = "held/account/";
 /// The local record with the encoded [`Locator`], without its `bootstrap`.
 pub const LOCATOR_KEY: &str = "local/locator";
 /// The local record in which the driver lists the first keys of the firm's relays.

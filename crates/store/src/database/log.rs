@@ -15,7 +15,8 @@ use sinbrook_platform::disk::{open_for_sync, sync_data, write_all_at};
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::Operation;
 use sinbrook_protocol::lift::LiftRecord;
-use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord, Write, WriteBatch};
+use sinbrook_protocol::recovery::{ACCOUNT_PREFIX, PROGRESS_PREFIX, SEGMENT_PREFIX};
+use sinbrook_protocol::storage::{Record, StoredEntry, TrustlineRecord, Write, WriteBatch};
 use sinbrook_protocol::{Digest, LinkId, wire};
 
 use super::StoreError;
@@ -30,6 +31,11 @@ const CHECKSUM_BYTES: usize = 16;
 const HEADER_BYTES: usize = LENGTH_BYTES + CHECKSUM_BYTES;
 /// It follows the last record, so that a reader does not compute the checksum of a void one at each read.
 const END_MARK: [u8; LENGTH_BYTES] = [0; LENGTH_BYTES];
+
+/// Returns whether the log takes records with `key`. Each upload of recent entries writes them, and nothing reads their stamps.
+pub(super) fn is_logged_key(key: &str) -> bool {
+    [PROGRESS_PREFIX, SEGMENT_PREFIX, ACCOUNT_PREFIX].iter().any(|prefix| key.starts_with(prefix))
+}
 
 /// The writer's end of the log.
 pub(super) struct Log {
@@ -93,17 +99,27 @@ pub(super) struct Overlay {
     /// By link and sequence. They follow those of the database.
     pub entries: BTreeMap<(LinkId, u64), Box<StoredEntry>>,
     pub lifts: BTreeMap<LiftId, Option<Box<LiftRecord>>>,
+    /// See [`is_logged_key`].
+    pub records: BTreeMap<String, Box<Record>>,
 }
 
 impl Overlay {
     pub(super) fn new(salt: Salt) -> Self {
-        Self { salt, length: 0, trustlines: BTreeMap::new(), entries: BTreeMap::new(), lifts: BTreeMap::new() }
+        Self {
+            salt,
+            length: 0,
+            trustlines: BTreeMap::new(),
+            entries: BTreeMap::new(),
+            lifts: BTreeMap::new(),
+            records: BTreeMap::new(),
+        }
     }
 
     /// Documents stay out of the log, so that their index is always complete in the database.
     fn is_supported(write: &Write) -> bool {
         match write {
             Write::Entry(_, stored) => !matches!(stored.entry.operation, Operation::Document(_)),
+            Write::Record(record) => is_logged_key(&record.key),
             _ => matches!(write, Write::Trustline(..) | Write::Lift(..)),
         }
     }
@@ -127,6 +143,7 @@ impl Overlay {
             Write::Trustline(link, record) => drop(self.trustlines.insert(link, record)),
             Write::Entry(link, stored) => drop(self.entries.insert((link, stored.sequence), stored)),
             Write::Lift(lift_id, record) => drop(self.lifts.insert(lift_id, record)),
+            Write::Record(record) => drop(self.records.insert(record.key.clone(), record)),
             other => return Err(StoreError::Corrupt(format!("the lift log has the write {other:?}"))),
         }
         Ok(())
@@ -137,6 +154,7 @@ impl Overlay {
         (self.entries.into_iter().map(|((link, _), stored)| Write::Entry(link, stored)))
             .chain(self.trustlines.into_iter().map(|(link, record)| Write::Trustline(link, record)))
             .chain(self.lifts.into_iter().map(|(lift_id, record)| Write::Lift(lift_id, record)))
+            .chain(self.records.into_values().map(Write::Record))
     }
 }
 

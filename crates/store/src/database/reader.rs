@@ -25,7 +25,7 @@ use sinbrook_sqlite::row_store;
 use super::StoreError;
 use super::checked_rows::decode_checked_row;
 use super::entry_blocks::{self, BlockCache};
-use super::log::{Overlay, open_log, sync_log};
+use super::log::{Overlay, is_logged_key, open_log, sync_log};
 use super::page_checksums::open_read_only;
 use super::record_blocks;
 use super::schema::{
@@ -191,7 +191,26 @@ impl Reader {
 
     /// Returns the records whose key starts with `prefix`.
     pub fn read_prefix(&self, prefix: &str) -> Result<Vec<Record>, StoreError> {
-        self.read_durable(|_| self.query_record_range(prefix, &get_prefix_end(prefix), usize::MAX))
+        self.read_durable(|overlay| self.query_logged_range(overlay, prefix, &get_prefix_end(prefix), usize::MAX))
+    }
+
+    /// Does the same as [`Self::query_record_range`] with the records of `overlay`.
+    fn query_logged_range(
+        &self,
+        overlay: &Overlay,
+        start: &str,
+        end: &str,
+        limit: usize,
+    ) -> Result<Vec<Record>, StoreError> {
+        let mut records = self.query_record_range(start, end, limit)?;
+        for record in overlay.records.values().filter(|record| (start..end).contains(&record.key.as_str())) {
+            match records.binary_search_by(|other| other.key.cmp(&record.key)) {
+                Ok(index) => records[index] = Record::clone(record),
+                Err(index) => records.insert(index, Record::clone(record)),
+            }
+        }
+        records.truncate(limit);
+        Ok(records)
     }
 
     fn query_record_range(&self, start: &str, end: &str, limit: usize) -> Result<Vec<Record>, StoreError> {
@@ -349,7 +368,11 @@ impl StorageReader for Reader {
     }
 
     fn read_records(&self, start: &str, end: &str, limit: usize) -> Vec<Record> {
-        self.query_record_range(start, end, limit).unwrap_or_else(|error| stop_process(&error))
+        let result = match is_logged_key(start) {
+            true => self.read_visible(|overlay| self.query_logged_range(overlay, start, end, limit)),
+            false => self.query_record_range(start, end, limit),
+        };
+        result.unwrap_or_else(|error| stop_process(&error))
     }
 
     fn read_entries(&self, link: LinkId, first_sequence: u64, limit: usize) -> Vec<StoredEntry> {

@@ -7,13 +7,14 @@ use serde_bytes::ByteBuf;
 
 use super::{Node, format_link_key};
 use crate::ledger::Violation;
-use crate::recovery::{MAX_FETCHED_SEGMENTS, MAX_LOCATOR_BYTES, MAX_SEGMENT_BYTES, RecoveryMessage, SegmentHeader};
+use crate::recovery::{
+    ACCOUNT_PREFIX, MAX_FETCHED_SEGMENTS, MAX_LOCATOR_BYTES, MAX_SEGMENT_BYTES, RecoveryMessage, SEGMENT_PREFIX,
+    SegmentHeader,
+};
 use crate::storage::{Record, Write, get_prefix_end};
 use crate::{LinkId, PublicKey, Time};
 
-pub(super) const ACCOUNT_PREFIX: &str = "held/account/";
 const LOCATOR_PREFIX: &str = "held/locator/";
-const SEGMENT_PREFIX: &str = "held/segment/";
 
 /// A node takes a partner's entries while it holds less than this for that partner, and for all of them.
 const LOG_QUOTAS: [u64; 2] = [32 << 20, 1 << 30];
@@ -21,6 +22,8 @@ const LOG_QUOTAS: [u64; 2] = [32 << 20, 1 << 30];
 const RECORD_QUOTAS: [u64; 2] = [192 << 20, 2 << 30];
 /// What a segment or a request costs beside its content.
 const OVERHEAD_BYTES: usize = 128;
+/// The owner of a larger segment probably has another one, which waits for the answer.
+const MAX_SHARED_SEGMENT_BYTES: usize = 16 << 10;
 /// An answer to a fetch ends once it has this size.
 const FETCH_BYTES: usize = 256 << 10;
 
@@ -129,11 +132,13 @@ impl Node {
 
     pub(super) fn hold_segment(
         &mut self,
+        now: Time,
         link: LinkId,
         header: SegmentHeader,
         bytes: ByteBuf,
     ) -> Result<(), Violation> {
         self.recovery.held.count_request(link, bytes.len(), MAX_SEGMENT_BYTES)?;
+        let is_urgent = bytes.len() > MAX_SHARED_SEGMENT_BYTES;
         let byte_count = (bytes.len() + OVERHEAD_BYTES) as u64;
         if self.is_owner_blocked(link) || !self.recovery.held.has_room(link, byte_count, RECORD_QUOTAS) {
             self.send_recovery_message(link, RecoveryMessage::Refused);
@@ -162,7 +167,7 @@ impl Node {
             Some(Account { last_stamp: Some(header.stamp), next_index: account.next_index + 1, ..account }),
         );
         let accepts_logs = self.recovery.held.has_room(link, 0, LOG_QUOTAS);
-        self.send_recovery_message(link, RecoveryMessage::Stored { accepts_logs });
+        self.send_after_write(now, link, RecoveryMessage::Stored { accepts_logs }, is_urgent);
         Ok(())
     }
 
@@ -171,6 +176,7 @@ impl Node {
         if !self.is_owner_blocked(link) {
             self.delete_link_value(SEGMENT_PREFIX, link);
             self.set_account(link, None);
+            self.effects.require_sync();
         }
         Ok(())
     }
@@ -184,7 +190,6 @@ impl Node {
             Some(account) => self.write_value(format_link_key(ACCOUNT_PREFIX, link), &account),
             None => self.delete_link_value(ACCOUNT_PREFIX, link),
         }
-        self.effects.require_sync();
     }
 
     /// Sends the next segments. None is sent twice on one connection.

@@ -29,8 +29,8 @@ use super::effects::Effect;
 use super::{Node, RequestId};
 use crate::ledger::{Effects, LedgerEffect, LedgerMessage, SignedHead, Violation};
 use crate::recovery::{
-    HolderStatus, IGNORED_LOGS_KEY, LOCATOR_KEY, Locator, OLD_LOCATOR_KEY, RECOVERY_VERSION, RESTORE_KEY, RecoveryKey,
-    RecoveryMessage, RecoveryOptions, RecoveryStatus, SegmentHeader,
+    ACCOUNT_PREFIX, HolderStatus, IGNORED_LOGS_KEY, LOCATOR_KEY, Locator, OLD_LOCATOR_KEY, PROGRESS_PREFIX,
+    RECOVERY_VERSION, RESTORE_KEY, RecoveryKey, RecoveryMessage, RecoveryOptions, RecoveryStatus, SegmentHeader,
 };
 use crate::storage::format_setting_key;
 use crate::wire::Message;
@@ -41,7 +41,6 @@ const START_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same for a restored node, which also needs the answers of most of its holders.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(10);
 
-const PROGRESS_PREFIX: &str = "local/progress/";
 const STALE_PREFIX: &str = "local/stale/";
 const CONFIRMED_AT_KEY: &str = "local/confirmed-at";
 const CONFIRMATION_KEY: &str = "local/needs-confirmation";
@@ -180,7 +179,7 @@ impl Node {
                 .collect(),
             unpruned_bytes: usize::MAX / 2,
             changes: Changes::new(now, self.links.len()),
-            held: HeldRecords::new(self.load_link_values(holder::ACCOUNT_PREFIX)),
+            held: HeldRecords::new(self.load_link_values(ACCOUNT_PREFIX)),
             ..Recovery::default()
         };
         let wall_time = now.shift(self.wall_clock_offset);
@@ -289,7 +288,18 @@ impl Node {
 
     fn send_recovery_message(&mut self, link: LinkId, message: RecoveryMessage) {
         let id = self.links[link.get_index()].replica.get_connection_id();
+        self.effects.require_trailing_effects();
         self.effects.emit_when_durable(Effect::Send(id, Message::Recovery(message)));
+    }
+
+    /// Sends `message` once the deferred writes are durable. Unless it `is_urgent`, they may wait for another transaction.
+    fn send_after_write(&mut self, now: Time, link: LinkId, message: RecoveryMessage, is_urgent: bool) {
+        if is_urgent {
+            self.effects.require_sync();
+            return self.send_recovery_message(link, message);
+        }
+        let id = self.links[link.get_index()].replica.get_connection_id();
+        self.emit_after_shared_write(now, Effect::Send(id, Message::Recovery(message)));
     }
 
     /// Takes the agreement of versions on the connection of `link`.
@@ -348,7 +358,7 @@ impl Node {
             RecoveryMessage::Stored { accepts_logs } => self.handle_upload_result(link, Some(accepts_logs))?,
             RecoveryMessage::Refused => self.handle_upload_result(link, None)?,
             RecoveryMessage::Locator(bytes) => self.hold_locator(link, bytes)?,
-            RecoveryMessage::Store(header, bytes) => self.hold_segment(link, header, bytes)?,
+            RecoveryMessage::Store(header, bytes) => self.hold_segment(now, link, header, bytes)?,
             RecoveryMessage::Fetch => self.send_held_segments(link)?,
             RecoveryMessage::LostDisk => {
                 if self.recovery.lost_peers.insert(link) {

@@ -344,6 +344,10 @@ impl Node {
                 && upload.keys.is_empty(),
         };
         let find_key = |item: &Item| if let Item::Setting(record) = item { Some(record.key.clone()) } else { None };
+        let is_urgent = !(items.iter().all(|item| matches!(item, Item::Entries(..)))
+            && self.recovery.barriers.is_empty()
+            && upload.keys.is_empty()
+            && upload.grown_links.is_empty());
         upload.in_flight_settings = items.iter().filter_map(find_key).collect();
         let Some(key) = &self.recovery.key else { return };
         let bytes = key.seal(&self.get_peer_key(link).0, &Segment { header, items });
@@ -354,8 +358,7 @@ impl Node {
         upload.is_snapshot_running &= !header.ends_snapshot;
         self.recovery.sessions.entry(link).and_modify(|session| session.in_flight = Some(header));
         self.write_value(format_link_key(PROGRESS_PREFIX, link), &progress);
-        self.effects.require_sync();
-        self.send_recovery_message(link, RecoveryMessage::Store(header, bytes));
+        self.send_after_write(now, link, RecoveryMessage::Store(header, bytes), is_urgent);
     }
 
     fn collect_changes(&self, holder: LinkId, upload: &mut Upload) -> Vec<Item> {
@@ -456,13 +459,19 @@ impl Node {
         let trustline = self.get_trustline(link);
         let (head, archive) = (trustline.record.state.head, &self.effects.archive);
         let limit = head.entry_count.checked_sub(entry_count).filter(|&count| count > 0)?;
+        let read_count = PART_ENTRY_COUNT.min(limit as usize) + usize::from(entry_count > 0);
+        let mut entries = archive.read_entries(link, entry_count.max(1), read_count);
         // Until the next write, the archive may still have a tail that the follower's entries have replaced.
+        let has_head = |entries: &[StoredEntry]| entries.last().is_some_and(|stored| stored.get_head() == head);
         if trustline.side == Side::Sequencer
-            && archive.read_entries(link, head.entry_count, 1).pop()?.get_head() != head
+            && !(has_head(&entries) || has_head(&archive.read_entries(link, head.entry_count, 1)))
         {
             return None;
         }
-        let mut entries = archive.read_entries(link, entry_count + 1, PART_ENTRY_COUNT.min(limit as usize));
+        let start = match entry_count {
+            0 => Head::from_trustline(trustline.id),
+            _ => (!entries.is_empty()).then(|| entries.remove(0))?.get_head(),
+        };
         // A follower's log must end at an entry that the sequencer has signed. A batch of the largest ones fits a segment.
         let may_end = |stored: &StoredEntry| trustline.side == Side::Sequencer || stored.sequencer_signature.is_some();
         let mut byte_count = 0;
@@ -473,10 +482,6 @@ impl Node {
         let last_index = entries.iter().position(is_last).or_else(|| entries.iter().rposition(may_end))?;
         entries.truncate(last_index + 1);
         let end = entries.last()?.get_head();
-        let start = match entry_count {
-            0 => Head::from_trustline(trustline.id),
-            _ => archive.read_entries(link, entry_count, 1).pop()?.get_head(),
-        };
         let entries = entries.into_iter().map(|stored| (stored.entry, stored.sequencer_signature)).collect();
         Some(LogPart { start, entries, peer_head: trustline.record.peer_head.filter(|signed| signed.head == end) })
     }

@@ -192,6 +192,38 @@ fn reader_and_copies_have_every_commit_while_the_lift_log_is_reused() {
 }
 
 #[test]
+fn held_segments_in_the_lift_log_are_read_in_order_and_survive_a_crash() {
+    use sinbrook_protocol::recovery::SEGMENT_PREFIX;
+    use sinbrook_protocol::storage::{Record, get_prefix_end};
+
+    let directory = tempdir().unwrap();
+    let mut store = Store::open(directory.path()).unwrap();
+    let (archive, end) = (store.open_archive().unwrap(), get_prefix_end(SEGMENT_PREFIX));
+    let format_key = |index: u8| format!("{SEGMENT_PREFIX}{index}");
+    let create_segment =
+        |index, byte| Write::Record(Record { key: format_key(index), stamp: Time(0), value: Some(vec![byte]) }.into());
+    let list_bytes =
+        |records: Vec<Record>| Vec::from_iter(records.into_iter().flat_map(|record| record.value.unwrap()));
+    let delete_first = Write::DeleteRecords(format_key(0)..format_key(1));
+    store.commit(WriteBatch { writes: vec![create_segment(0, 0), create_segment(2, 0)] }).unwrap();
+    store.commit(WriteBatch { writes: vec![delete_first, create_segment(4, 4)] }).unwrap();
+    store
+        .commit(WriteBatch { writes: vec![create_segment(1, 1), create_segment(2, 2), create_segment(5, 5)] })
+        .unwrap();
+    let connection = rusqlite::Connection::open(directory.path().join(LEDGER_FILE_NAME)).unwrap();
+    assert_eq!(
+        connection.query_row("SELECT count(*) FROM records WHERE key LIKE 'held/%'", [], |row| row.get(0)),
+        Ok(2)
+    );
+    assert_eq!(list_bytes(archive.read_records(SEGMENT_PREFIX, &end, 9)), [1, 2, 4, 5]);
+    assert_eq!(list_bytes(archive.read_records(&format_key(2), &end, 2)), [2, 4]);
+    let crash_image = tempdir().unwrap();
+    copy_files(directory.path(), crash_image.path());
+    let archive = Store::open(crash_image.path()).unwrap().open_archive().unwrap();
+    assert_eq!(list_bytes(archive.read_records(SEGMENT_PREFIX, &end, 9)), [1, 2, 4, 5]);
+}
+
+#[test]
 fn concurrent_reader_never_misses_a_finished_commit() {
     let directory = tempdir().unwrap();
     let mut store = Store::open(directory.path()).unwrap();
