@@ -54,6 +54,9 @@ pub enum LedgerEffect {
     /// The stored document at this outbox position is refused. If [`Effects::has_holders`], call
     /// [`Replica::list_refusal`](crate::Replica::list_refusal) once the loss of this disk cannot undo that.
     Refused(u64, Box<Refusal>),
+    /// The same for a document that was never stored, but of which a holder may have a copy. Answer these requests with
+    /// the rejection once all writes are durable.
+    RefusedAtOnce(u64, Box<Refusal>, Vec<RequestId>),
     /// Send a message.
     Send(ConnectionId, LedgerMessage),
     /// The follower's log is durable, so it can announce its head.

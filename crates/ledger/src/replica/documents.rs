@@ -45,9 +45,9 @@ impl Replica {
             return None;
         }
         let position = self
-            .add_document(submission, effects)
+            .add_document(request, submission, clocks, effects)
             .map_err(|error| self.send_reply(request, Err(error), effects))
-            .ok()?;
+            .ok()??;
         self.outbox.add_request(position, request, self.may_have_untracked_documents);
         if self.phase == Phase::Disconnected {
             self.queue_document(position, clocks, effects);
@@ -70,7 +70,14 @@ impl Replica {
         is_current.then_some(position)
     }
 
-    fn add_document(&mut self, mut submission: Submission, effects: &mut dyn Effects) -> Result<u64, SubmitError> {
+    /// Returns the position of `submission`, or `None` if `request` is answered.
+    fn add_document(
+        &mut self,
+        request: RequestId,
+        mut submission: Submission,
+        clocks: Clocks,
+        effects: &mut dyn Effects,
+    ) -> Result<Option<u64>, SubmitError> {
         let (kind, number) = (submission.document.get_kind(), &submission.document.number);
         // A refusal that waits for the holders has freed its number, and its cause may have ended.
         for position in Vec::from_iter(self.outbox.list_matches(kind, number).map(|(position, _)| position)) {
@@ -79,7 +86,7 @@ impl Replica {
         if let Some(position) = self.find_repeated_position(&submission) {
             let raises_limit = submission.options.raises_limit;
             self.update_record(position, effects, |record| record.submission.options.raises_limit |= raises_limit);
-            return Ok(position);
+            return Ok(Some(position));
         }
         if self.outbox.list_matches(kind, number).any(|(_, pending)| pending.is_stored || pending.is_blocked) {
             return Err(self.get_pending_conflict());
@@ -90,16 +97,20 @@ impl Replica {
         if pending_count >= MAX_PENDING_DOCUMENTS || (effects.are_outboxes_full() && !is_leaving) {
             return Err(SubmitError::OutboxFull(pending_count));
         }
-        self.complete_document(&mut submission, effects).map_err(|rejection| {
+        if let Err(rejection) = self.complete_document(&mut submission, effects) {
             let has_invoices = !submission.document.get_named_invoices().is_empty();
-            let may_be_stale = !self.has_caught_up && submission.options.has_default_amount && has_invoices;
-            if may_be_stale { SubmitError::Stale } else { rejection.into() }
-        })?;
+            if !self.has_caught_up && submission.options.has_default_amount && has_invoices {
+                return Err(SubmitError::Stale);
+            }
+            let position = self.outbox.allocate_position();
+            self.refuse_at_once((position, submission.document), rejection, vec![request], clocks, effects);
+            return Ok(None);
+        }
         if self.is_log_complete() {
             self.fix_own_direction(&mut submission, effects);
         }
         let record = OutboxRecord { submission, precedes_missing_entries: self.is_log_complete(), is_outdated: false };
-        Ok(self.outbox.insert(record, None))
+        Ok(Some(self.outbox.insert(record, None)))
     }
 
     fn find_repeated_position(&self, submission: &Submission) -> Option<u64> {
@@ -367,8 +378,28 @@ impl Replica {
                     self.list_refusal(position, effects);
                 }
             }
+            Err(rejection) => {
+                let Some(PendingDocument { record, requests, .. }) = self.outbox.remove(position) else { return };
+                self.refuse_at_once((position, record.submission.document), rejection, requests, clocks, effects);
+            }
             result => self.remove_document(position, result, effects),
         }
+    }
+
+    /// Answers `requests` with the `rejection` of a `document` that was never stored. See [`Self::send_reply`].
+    fn refuse_at_once(
+        &self,
+        (position, document): (u64, Document),
+        rejection: Rejection,
+        requests: Vec<RequestId>,
+        clocks: Clocks,
+        effects: &mut dyn Effects,
+    ) {
+        if self.is_dirty {
+            effects.require_sync();
+        }
+        let refusal = Refusal { link: self.connection.link, document, rejection, refused_at: clocks.wall_time };
+        effects.emit(LedgerEffect::RefusedAtOnce(position, refusal.into(), requests));
     }
 
     /// Stores `question` in the outbox, unless its number is taken. From then on it keeps its amount out of lifts.

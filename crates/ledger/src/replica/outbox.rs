@@ -163,6 +163,12 @@ impl Outbox {
         self.advance_position(time);
     }
 
+    /// Returns a position that no document gets.
+    pub fn allocate_position(&mut self) -> u64 {
+        self.next_position += 1;
+        self.next_position - 1
+    }
+
     /// Returns whether the document at `position` comes from the disk.
     pub fn is_restored_position(&self, position: u64) -> bool {
         position < self.restored_end

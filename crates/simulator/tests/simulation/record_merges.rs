@@ -11,7 +11,7 @@ use crate::recovery::{
     CENT, CUSTOMER, HOLDERS, OWNER, THIEF, block_key, build_network, list_invoices, queue_invoice_to_absent_customer,
     stop_firms, withdraw_document,
 };
-use crate::support::{DAY, HOUR, LIMIT, LONG_OUTAGE, MINUTE, QUEUED, Ring, SAVED, SECOND, SimulationExt};
+use crate::support::{DAY, HOUR, LIMIT, LONG_OUTAGE, MINUTE, QUEUED, Ring, SAVED, SECOND, SimulationExt, is_refusal};
 
 fn crash_owner(simulation: &mut Simulation, kind: CrashKind) {
     simulation.start_fault(FaultKind::Crash(OWNER, kind), SECOND);
@@ -105,6 +105,112 @@ fn withdrawal_of_a_repeat_covers_the_copy_at_the_holders() {
     queue_invoice(&mut simulation, "A", CENT);
     withdraw_document(&mut simulation, CUSTOMER, "A");
     assert_eq!(list_outcomes(&mut simulation), [vec![], vec!["A"]]);
+}
+
+/// Only holder 3 has the invoices "A" and "other". After the loss, the client's repeat of "A" is refused. Holder 3
+/// answers in a later run, before the customer, and when the limit has room for both.
+#[test]
+fn refusal_of_a_repeat_covers_the_copy_at_a_late_holder() {
+    let grant_limit = |simulation: &mut Simulation, limit: Amount| {
+        let document =
+            Document { number: limit.to_string(), body: DocumentBody::Amend(vec![Setting::GrantedLimit(limit)]) };
+        assert_eq!(simulation.post_document(OWNER, CUSTOMER, document), SAVED);
+    };
+    for (is_queued, is_dismissed) in [(false, false), (true, false), (true, true)] {
+        for second_crash in [CrashKind::Kill, CrashKind::EmptyDisk] {
+            let mut simulation = build_network(0);
+            grant_limit(&mut simulation, Amount::ZERO);
+            stop_firms(&mut simulation, &[1, 2], 30 * SECOND);
+            stop_firms(&mut simulation, &[CUSTOMER], 10 * MINUTE);
+            simulation.run_for(10 * SECOND);
+            ["A", "other"].into_iter().for_each(|number| queue_invoice(&mut simulation, number, CENT));
+            stop_firms(&mut simulation, &[3], 2 * HOUR);
+            crash_owner(&mut simulation, CrashKind::EmptyDisk);
+            simulation.run_for(5 * MINUTE);
+            is_queued.then(|| queue_invoice(&mut simulation, "A", CENT));
+            simulation.run_for(HOUR);
+            if !is_queued {
+                assert!(is_refusal(&simulation.post_document(OWNER, CUSTOMER, build_invoice("A", CENT))));
+            } else if is_dismissed {
+                let refusal = simulation.get_disk(OWNER).get_refusals()[0].clone();
+                simulation.update_node(OWNER, |node| node.dismiss_refusal(0, &refusal));
+            }
+            grant_limit(&mut simulation, LIMIT);
+            simulation.run_for(MINUTE);
+            stop_firms(&mut simulation, &[CUSTOMER], 3 * HOUR);
+            crash_owner(&mut simulation, second_crash);
+            let [saved, _] = list_outcomes(&mut simulation);
+            assert_eq!(saved, ["other"], "queued {is_queued}, dismissed {is_dismissed}, {second_crash:?}");
+        }
+    }
+}
+
+/// The refusal precedes the queued invoice with its number, and so does not end it.
+#[test]
+fn invoice_that_is_issued_again_outlasts_its_immediate_refusal() {
+    for crash in [CrashKind::Kill, CrashKind::EmptyDisk] {
+        let mut simulation = build_network(0);
+        stop_firms(&mut simulation, &[3], HOUR);
+        crash_owner(&mut simulation, CrashKind::Kill);
+        assert_eq!(simulation.post_document(CUSTOMER, OWNER, build_limit(CENT)), SAVED);
+        assert!(is_refusal(&simulation.post_document(OWNER, CUSTOMER, build_invoice("A", LIMIT))));
+        stop_firms(&mut simulation, &[CUSTOMER], HOUR);
+        simulation.run_for(10 * SECOND);
+        queue_invoice(&mut simulation, "A", CENT);
+        assert!(is_refusal(&simulation.post_document(OWNER, CUSTOMER, build_invoice("A", LIMIT))));
+        crash_owner(&mut simulation, crash);
+        assert_eq!(list_outcomes(&mut simulation), [vec!["A"], vec![]], "{crash:?}");
+    }
+}
+
+/// Holders 1 and 2 have the withdrawal. Holder 1 loses it, and holder 2 is off. After a restart of the owner, holder 1
+/// has a record again, which comes from the old disk.
+#[test]
+#[should_panic(expected = "left == right")]
+fn holder_that_has_lost_the_record_counts_for_no_quorum() {
+    for case in 0..16 {
+        let [is_owner_empty, is_holder_empty, restarts, is_withdrawn] = [1, 2, 4, 8].map(|bit| case & bit > 0);
+        let mut simulation = build_network_without_customer();
+        let holder_backup = simulation.take_backup(1);
+        queue_invoice(&mut simulation, "A", CENT);
+        let backup = simulation.take_backup(OWNER);
+        stop_firms(&mut simulation, &[3], 10 * SECOND);
+        is_withdrawn.then(|| withdraw_document(&mut simulation, CUSTOMER, "A"));
+        simulation.run_for(3 * SECOND);
+        stop_firms(&mut simulation, &[2], 5 * HOUR);
+        let get_kind = |is_empty, backup| if is_empty { CrashKind::EmptyDisk } else { CrashKind::OldDisk(backup) };
+        simulation.start_fault(FaultKind::Crash(1, get_kind(is_holder_empty, holder_backup)), SECOND);
+        simulation.start_fault(FaultKind::Crash(OWNER, get_kind(is_owner_empty, backup)), MINUTE);
+        simulation.run_for(10 * MINUTE);
+        restarts.then(|| crash_owner(&mut simulation, CrashKind::Kill));
+        let expected = Vec::from_iter((!is_withdrawn).then_some("A"));
+        assert_eq!(list_outcomes(&mut simulation), [expected, vec![]], "case {case:04b}");
+    }
+}
+
+/// Holders 1 and 2 are replaced during their absence, and only they answer after the loss. No other partner has to
+/// answer if their records are recent.
+#[test]
+#[should_panic(expected = "left == right")]
+fn replaced_holders_release_no_document_without_the_other_partners() {
+    for is_replaced in [false, true] {
+        let mut simulation = build_network(0);
+        stop_firms(&mut simulation, &[CUSTOMER], 4 * DAY + 3 * HOUR);
+        simulation.run_for(10 * SECOND);
+        queue_invoice(&mut simulation, "A", CENT);
+        is_replaced.then(|| stop_firms(&mut simulation, &[1, 2], 4 * DAY + 2 * HOUR));
+        simulation.run_for(4 * DAY);
+        assert_eq!(simulation.post_document(OWNER, 3, build_invoice("activity", CENT)), SAVED);
+        simulation.run_for(HOUR);
+        is_replaced.then(|| withdraw_document(&mut simulation, CUSTOMER, "A"));
+        simulation.run_for(3 * SECOND);
+        stop_firms(&mut simulation, &[3, THIEF], DAY);
+        simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::EmptyDisk), MINUTE);
+        simulation.run_for(5 * HOUR);
+        let expected = Vec::from_iter((!is_replaced).then_some("A"));
+        assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER), expected);
+        assert_eq!(list_outcomes(&mut simulation), [expected, vec![]]);
+    }
 }
 
 /// Holder 3 has missed the withdrawal. It returns after the owner's confirmation, and before the other holders.

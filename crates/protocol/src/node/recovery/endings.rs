@@ -1,11 +1,14 @@
 //! Keeps a lost or old disk from sending a queued document that was withdrawn or refused, and from forgetting a refusal.
 //!
 //! Each such ending is a setting under the document's outbox position. A saved document needs none, because the log has it.
+//! A client may have repeated a document that this disk lacks, so an ending also concerns each lower position with its number.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::ledger::{Document, Rejection, Submission, WithdrawError};
-use crate::node::Node;
+use super::Recovery;
+use crate::ledger::{Document, LedgerEffect, Rejection, Submission, WithdrawError};
+use crate::node::effects::Effect;
+use crate::node::{Node, RequestId};
 use crate::recovery::{ENDED_SECTION, WITHDRAWN};
 use crate::storage::{Record, Refusal, Write, format_setting_key, get_prefix_end};
 use crate::{Digest, LinkId, Time, TrustlineId, wire};
@@ -23,12 +26,12 @@ type NumberHash = [u8; 8];
 
 /// The last decision about an outbox position.
 pub(super) enum Ending {
-    /// With a hash, it also concerns each lower position with that number, which another run has queued.
+    /// It has no hash if another document with its number is still queued.
     Withdrawn(Option<NumberHash>),
     /// Release 0.5.0 has stored no document, and earlier ones no cause.
     Refused(Option<(Rejection, Time)>, Option<Document>),
-    /// The owner has dismissed the refusal.
-    Dismissed,
+    /// The owner has dismissed the refusal, or a request has got it at once.
+    Dismissed(Option<NumberHash>),
     /// A client has submitted the document again, which overrides an ending that this disk may not have heard of.
     Resubmitted,
 }
@@ -36,12 +39,21 @@ pub(super) enum Ending {
 impl Ending {
     pub fn decode(value: &[u8]) -> Self {
         let refusal = value.strip_prefix(REFUSED).unwrap_or_default();
-        match (value, value.strip_prefix(WITHDRAWN), wire::decode(refusal)) {
-            (DISMISSED, ..) => Self::Dismissed,
-            (RESUBMITTED, ..) => Self::Resubmitted,
+        match (value.strip_prefix(DISMISSED), value.strip_prefix(WITHDRAWN), wire::decode(refusal)) {
+            _ if value == RESUBMITTED => Self::Resubmitted,
+            (Some(hash), ..) => Self::Dismissed(hash.try_into().ok()),
             (_, Some(hash), _) => Self::Withdrawn(hash.try_into().ok()),
             (.., Ok((cause, document))) => Self::Refused(Some(cause), Some(document)),
             _ => Self::Refused(wire::decode(refusal).ok(), None),
+        }
+    }
+
+    /// Returns the number whose lower positions have ended too.
+    fn find_ended_number(&self) -> Option<NumberHash> {
+        match self {
+            Self::Withdrawn(hash) | Self::Dismissed(hash) => *hash,
+            Self::Refused(Some((rejection, _)), Some(document)) => hash_refused_number(document, rejection),
+            Self::Refused(..) | Self::Resubmitted => None,
         }
     }
 }
@@ -50,8 +62,8 @@ impl Ending {
 #[derive(Default)]
 pub(super) struct Endings {
     pub by_position: BTreeMap<u64, Ending>,
-    /// The highest withdrawn position of each number.
-    withdrawn_numbers: BTreeMap<NumberHash, u64>,
+    /// The highest ended position of each number.
+    ended_numbers: BTreeMap<NumberHash, u64>,
     /// Below this position, a document may have had an ending that is pruned.
     pruned_end: u64,
 }
@@ -70,6 +82,18 @@ pub(super) fn hash_number(document: &Document) -> NumberHash {
     let identity = wire::encode(&(document.get_kind(), document.get_kind().get_identity(&document.number)));
     let digest = Digest::compute(&[&identity]);
     std::array::from_fn(|index| digest.0[index])
+}
+
+/// Returns the hash of `document` if its `rejection` tells the client that no document with its number will be saved.
+fn hash_refused_number(document: &Document, rejection: &Rejection) -> Option<NumberHash> {
+    (!matches!(rejection, Rejection::Conflict | Rejection::Duplicate | Rejection::NoEffect))
+        .then(|| hash_number(document))
+}
+
+/// Returns the value of [`Ending::Dismissed`] for `refusal`.
+fn encode_dismissal(refusal: &Refusal) -> Vec<u8> {
+    let hash = hash_refused_number(&refusal.document, &refusal.rejection);
+    [DISMISSED, hash.as_ref().map_or(&[], |hash| hash)].concat()
 }
 
 /// Returns the trustline and the position in the `key` of an ending. The position is `None` for [`PRUNED_NAME`].
@@ -112,6 +136,33 @@ impl Node {
         self.recovery.needs_review = true;
     }
 
+    /// Takes a [`LedgerEffect::RefusedAtOnce`](crate::ledger::LedgerEffect::RefusedAtOnce).
+    pub(in crate::node) fn record_immediate_refusal(
+        &mut self,
+        position: u64,
+        refusal: &Refusal,
+        requests: Vec<RequestId>,
+    ) {
+        if self.may_lack_record() && hash_refused_number(&refusal.document, &refusal.rejection).is_some() {
+            self.recovery.unpruned_bytes +=
+                self.write_ending(refusal.link, position, refusal.refused_at, encode_dismissal(refusal));
+        }
+        for request in requests {
+            let reply = LedgerEffect::Reply(request, Err(refusal.rejection.clone().into()));
+            self.effects.emit_when_durable(Effect::Ledger(reply));
+        }
+    }
+
+    /// Returns whether a partner that has not answered in this run may have a record of a lost run. After a restore, this
+    /// disk does not know all former holders.
+    fn may_lack_record(&self) -> bool {
+        let Recovery { key, answers, progress, .. } = &*self.recovery;
+        let storing_links = progress.iter().filter_map(|(link, progress)| progress.stored_at.and(Some(*link)));
+        key.is_some()
+            && (storing_links.chain(self.list_holders()).any(|link| !answers.contains_key(&link))
+                || (self.get_restored_at().is_some() && answers.len() < self.links.len()))
+    }
+
     /// Keeps a recovery from listing `refusal` again.
     pub(in crate::node) fn record_dismissal(&mut self, refusal: &Refusal) {
         for record in self.read_endings(&self.format_ending_key(refusal.link, "")) {
@@ -119,7 +170,7 @@ impl Node {
                 Ending::decode(record.value.as_deref().unwrap_or_default())
                 && (time, &document) == (refusal.refused_at, &refusal.document)
             {
-                self.write_record(Record { value: Some(DISMISSED.into()), ..record });
+                self.write_record(Record { value: Some(encode_dismissal(refusal)), ..record });
             }
         }
     }
@@ -186,8 +237,8 @@ impl Node {
                 continue;
             };
             let ending = Ending::decode(value);
-            if let Ending::Withdrawn(Some(hash)) = ending {
-                let highest = link_endings.withdrawn_numbers.entry(hash).or_default();
+            if let Some(hash) = ending.find_ended_number() {
+                let highest = link_endings.ended_numbers.entry(hash).or_default();
                 *highest = position.max(*highest);
             }
             link_endings.by_position.insert(position, ending);
@@ -205,7 +256,7 @@ impl Node {
 
     /// Applies `endings` to the documents of earlier runs. One that may have ended is listed as refused.
     pub(super) fn apply_endings(&mut self, endings: &BTreeMap<LinkId, Endings>) {
-        for (&link, Endings { by_position, withdrawn_numbers, pruned_end }) in endings {
+        for (&link, Endings { by_position, ended_numbers, pruned_end }) in endings {
             let last_position = by_position.keys().next_back().map_or(0, |position| *position).max(*pruned_end);
             let replica = &mut self.links[link.get_index()].replica;
             replica.skip_position(last_position);
@@ -220,15 +271,13 @@ impl Node {
                     continue;
                 };
                 match ending {
-                    Some(Ending::Withdrawn(_) | Ending::Dismissed) => {
+                    Some(Ending::Withdrawn(_) | Ending::Dismissed(_)) => {
                         replica.delete_ended_document(position, &mut self.effects)
                     }
                     Some(Ending::Refused(cause, _)) => {
                         replica.outdate_document(position, cause.clone(), &mut self.effects)
                     }
-                    None if position < *pruned_end
-                        || withdrawn_numbers.get(&hash_number(document)) > Some(&position) =>
-                    {
+                    None if position < *pruned_end || ended_numbers.get(&hash_number(document)) > Some(&position) => {
                         replica.outdate_document(position, None, &mut self.effects)
                     }
                     None | Some(Ending::Resubmitted) => {}

@@ -150,7 +150,8 @@ impl Node {
     ) {
         let replica = &self.links[link.get_index()].replica;
         let ending = endings.and_then(|endings| endings.by_position.get(&position));
-        let has_ended = matches!(ending, Some(Ending::Withdrawn(_) | Ending::Dismissed | Ending::Refused(_, Some(_))));
+        let has_ended =
+            matches!(ending, Some(Ending::Withdrawn(_) | Ending::Dismissed(_) | Ending::Refused(_, Some(_))));
         if has_ended || !replica.lacks_document(position, &record, &self.effects) {
             return;
         }

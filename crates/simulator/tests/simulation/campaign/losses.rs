@@ -339,7 +339,6 @@ fn lift_that_waits_for_a_restored_node_and_then_for_a_crash_resolves_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "bug 12605: P1")]
 fn late_holder_returns_no_queued_invoice_whose_repeat_was_refused() {
-    Scenario::with_losses(44_000_344, WORKING_WEEK).run().expect("bug 12605");
+    Scenario::with_losses(44_000_344, WORKING_WEEK).run().unwrap();
 }
