@@ -44,18 +44,29 @@ impl Generator<'_> {
         }
     }
 
-    /// Adds the outages of `--outages`, and the nights and lunch breaks of `--day-seconds`.
+    /// Adds the outages of `--outages` and `--group-outages`, and the nights and lunch breaks of `--day-seconds`.
     pub(super) fn add_outages(&mut self) {
-        let period_ms = self.options.get_live_duration_ms();
         for _ in 0..self.options.outage_count {
-            let duration_ms =
-                self.random.random_range(100..=period_ms.min(1000 * u64::from(self.options.outage_seconds)));
-            let time_ms = self.random.random_range(0..=period_ms - duration_ms);
+            let period_ms = self.draw_outage_period();
             let firm = self.random.random_range(0..self.options.firm_count);
-            self.workload.faults.push(build_outage(firm, time_ms..time_ms + duration_ms));
+            self.workload.faults.push(build_outage(firm, period_ms));
+        }
+        let hubs = self.workload.find_hubs();
+        let firms: Vec<_> = (0..self.options.firm_count).filter(|firm| !hubs.contains(firm)).collect();
+        for _ in 0..self.options.group_outage_count {
+            let period_ms = self.draw_outage_period();
+            let group = firms.sample(&mut self.random, (self.options.group_share * firms.len() as f64) as usize);
+            self.workload.faults.extend(group.map(|&firm| build_outage(firm, period_ms.clone())));
         }
         let absences = self.calendar.iter().flat_map(|calendar| calendar.list_absences());
         self.workload.faults.extend(absences.map(|(firm, period_ms)| build_outage(firm, period_ms)));
+    }
+
+    fn draw_outage_period(&mut self) -> Range<u64> {
+        let period_ms = self.options.get_live_duration_ms();
+        let duration_ms = self.random.random_range(100..=period_ms.min(1000 * u64::from(self.options.outage_seconds)));
+        let time_ms = self.random.random_range(0..=period_ms - duration_ms);
+        time_ms..time_ms + duration_ms
     }
 
     /// Keeps each node down from time 0 until its start within `--start-seconds`.

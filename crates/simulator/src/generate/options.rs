@@ -166,6 +166,12 @@ pub struct GenerateOptions {
     /// The number of times that a random node is killed; it is back by the end of the live period
     #[arg(long = "outages", value_name = "N", default_value_t = 0)]
     pub outage_count: usize,
+    /// The number of further outages in which a group of firms that are no hubs leaves and returns together
+    #[arg(long = "group-outages", value_name = "N", default_value_t = 0)]
+    pub group_outage_count: usize,
+    /// The share of those firms in each group
+    #[arg(long, value_name = "SHARE", default_value_t = 0.05)]
+    pub group_share: f64,
     /// The longest duration of an outage
     #[arg(long, value_name = "SECONDS", default_value_t = 1800)]
     pub outage_seconds: u32,
@@ -223,6 +229,7 @@ impl GenerateOptions {
         check_range("--day-seconds", self.day_seconds.unwrap_or(DAY_SECONDS), 1..=DAY_SECONDS)?;
         check_range("--new-cycle-amount", self.new_cycle_amount, Amount(1)..=Amount(100_000_000_000))?;
         check_range("--outage-seconds", self.outage_seconds, 1..=DAY_SECONDS)?;
+        check_range("--group-share", self.group_share, 0.0..=1.0)?;
         check_range("--faults", self.fault_count, 0..=self.firm_count)?;
         check_range("--fault-seconds", self.fault_seconds, 1..=DAY_SECONDS)?;
         ensure!(self.trustlines_per_firm >= 1.0, "--trustlines-per-firm must be at least 1");
@@ -231,6 +238,7 @@ impl GenerateOptions {
             ("--trustlines-per-firm", self.trustlines_per_firm * firm_count),
             ("--backlog-per-firm", self.backlog_per_firm * firm_count),
             ("--outages", self.outage_count as f64),
+            ("--group-outages", self.group_outage_count as f64 * (self.group_share * firm_count).max(1.0)),
             ("--live-rate", self.get_live_rate() * seconds),
             (
                 "--hot-trustlines",

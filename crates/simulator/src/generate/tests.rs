@@ -188,6 +188,7 @@ fn starts_and_outages_end_within_their_periods() {
     let defaults = GenerateOptions::new(Shape::Uniform, 50, 1);
     for (options, expected_count, end_ms) in [
         (GenerateOptions { start_seconds: 300, live_delay_seconds: 400, ..defaults.clone() }, 50, 300_000),
+        (GenerateOptions { group_outage_count: 3, group_share: 0.5, ..defaults.clone() }, 75, 60_000),
         (GenerateOptions { outage_count: 200, ..defaults }, 200, 60_000),
     ] {
         let faults = generate_workload(&options).unwrap().faults;

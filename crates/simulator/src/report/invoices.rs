@@ -1,6 +1,7 @@
 //! What the clients got back, and how soon.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -53,7 +54,7 @@ pub struct InvoiceReport {
     pub unsaved_count: usize,
     /// The latency of the live invoices.
     pub latency_ms: Latencies,
-    /// The same by the first second of the interval in which they were due.
+    /// [`Latencies::online`] by the first second of the interval in which the invoices were due.
     pub latency_ms_by_second: BTreeMap<u64, Distribution>,
     /// The same by the host of either end, in a run on real processes.
     pub latency_ms_by_host: BTreeMap<usize, Distribution>,
@@ -63,6 +64,7 @@ pub struct InvoiceReport {
 
 /// Invoice latencies by the kind of trustline.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Latencies {
     /// All trustlines.
     pub all: Distribution,
@@ -72,6 +74,12 @@ pub struct Latencies {
     pub ordinary: Distribution,
     /// Trustlines with no faulted firm at either end.
     pub unfaulted: Distribution,
+    /// Invoices that were due while neither firm had a fault.
+    pub online: Distribution,
+    /// The other invoices, from the first moment at which neither had one. That includes the restart and the redial.
+    pub after_outage: Distribution,
+    /// Both of those together.
+    pub from_online: Distribution,
 }
 
 impl InvoiceResult {
@@ -85,6 +93,8 @@ impl InvoiceResult {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Answer {
     latency: Duration,
+    /// The latency from the end of the faults that its firms had when it was due, if they had any.
+    latency_after_outage: Option<Duration>,
     outcome: InvoiceOutcome,
     send_second: u64,
     firms: [usize; 2],
@@ -98,21 +108,45 @@ pub struct InvoiceTally(Vec<Answer>);
 
 impl Answer {
     fn get_latency_ms(&self) -> f64 {
-        self.latency.as_micros() as f64 / 1000.0
+        convert_to_ms(self.latency)
     }
+
+    fn is_online(&self) -> bool {
+        self.latency_after_outage.is_none()
+    }
+}
+
+fn convert_to_ms(duration: Duration) -> f64 {
+    duration.as_micros() as f64 / 1000.0
+}
+
+/// Returns the first time from `time_ms` on that is in none of `periods_ms`.
+fn find_online_time<'a>(periods_ms: impl Iterator<Item = &'a Range<u64>> + Clone, mut time_ms: u64) -> u64 {
+    while let Some(period_ms) = periods_ms.clone().find(|period_ms| period_ms.contains(&time_ms)) {
+        time_ms = period_ms.end;
+    }
+    time_ms
 }
 
 impl InvoiceTally {
     /// Collects `results`. `faulted_firms` are firm indexes.
     pub fn new(workload: &Workload, results: &[InvoiceResult], faulted_firms: &BTreeSet<usize>) -> Self {
         let hubs = workload.find_hubs();
+        let mut fault_periods_ms = vec![Vec::new(); workload.firms.len()];
+        for fault in &workload.faults {
+            fault_periods_ms[fault.firm].push(fault.time_ms..fault.time_ms + fault.duration_ms);
+        }
         let invoice_results = results.iter().filter(|result| !workload.invoices[result.index].is_payment());
         let answers = invoice_results.map(|&InvoiceResult { index, outcome, latency }| {
             let invoice = &workload.invoices[index];
-            let (firms, send_second) =
-                (workload.trustlines[invoice.trustline].firms, invoice.time_ms.unwrap_or(0) / 1000);
+            let (firms, send_ms) = (workload.trustlines[invoice.trustline].firms, invoice.time_ms.unwrap_or(0));
+            let offline_ms =
+                find_online_time(firms.iter().flat_map(|&firm| &fault_periods_ms[firm]), send_ms) - send_ms;
+            let latency_after_outage =
+                (offline_ms > 0).then(|| round_latency(latency.saturating_sub(Duration::from_millis(offline_ms))));
             let [has_hub, is_faulted] = [&hubs, faulted_firms].map(|set| firms.iter().any(|firm| set.contains(firm)));
-            Answer { latency: round_latency(latency), outcome, send_second, firms, has_hub, is_faulted }
+            let (latency, send_second) = (round_latency(latency), send_ms / 1000);
+            Answer { latency, latency_after_outage, outcome, send_second, firms, has_hub, is_faulted }
         });
         Self(answers.collect())
     }
@@ -122,7 +156,7 @@ impl InvoiceTally {
         self.0.extend(other.0);
     }
 
-    /// Returns the latencies by the host of either end.
+    /// Returns [`Latencies::online`] by the host of either end.
     pub fn group_by_host(&self, find_host: impl Fn(usize) -> usize) -> BTreeMap<usize, Distribution> {
         self.group_latencies(|answer| BTreeSet::from(answer.firms.map(&find_host)))
     }
@@ -132,7 +166,7 @@ impl InvoiceTally {
         list_keys: impl Fn(&Answer) -> I,
     ) -> BTreeMap<K, Distribution> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for answer in &self.0 {
+        for answer in self.0.iter().filter(|answer| answer.is_online()) {
             list_keys(answer).into_iter().for_each(|key| groups.entry(key).or_default().push(answer.get_latency_ms()));
         }
         groups.into_iter().map(|(key, latencies)| (key, latencies.into_iter().collect())).collect()
@@ -159,6 +193,16 @@ impl InvoiceTally {
                 hubs: self.measure_latencies(|answer| answer.has_hub),
                 ordinary: self.measure_latencies(|answer| !answer.has_hub),
                 unfaulted: self.measure_latencies(|answer| !answer.is_faulted),
+                online: self.measure_latencies(Answer::is_online),
+                after_outage: self
+                    .0
+                    .iter()
+                    .filter_map(|answer| answer.latency_after_outage)
+                    .map(convert_to_ms)
+                    .collect(),
+                from_online: (self.0.iter())
+                    .map(|answer| convert_to_ms(answer.latency_after_outage.unwrap_or(answer.latency)))
+                    .collect(),
             },
             latency_ms_by_second: self.group_latencies(|answer| [answer.send_second / interval * interval]),
             ..InvoiceReport::default()
@@ -181,6 +225,22 @@ mod tests {
     use super::InvoiceOutcome::{Refused, Saved, Unanswered};
     use super::*;
     use crate::generate::{GenerateOptions, Shape, generate_workload};
+    use crate::workload::{Fault, FaultAction};
+
+    #[test]
+    fn latency_after_an_outage_counts_from_the_first_moment_with_both_firms_online() {
+        let mut workload = generate_workload(&GenerateOptions::new(Shape::Uniform, 3, 1)).unwrap();
+        let [first_firm, second_firm] = workload.trustlines[workload.invoices[0].trustline].firms;
+        for (firm, time_ms) in [(second_firm, 1500), (first_firm, 1000), (first_firm, 2600)] {
+            workload.faults.push(Fault { time_ms, action: FaultAction::Kill, firm, duration_ms: 1000 });
+        }
+        for (send_ms, latency_ms, expected) in [(1200, 1350, [0.0, 50.0, 50.0]), (2500, 30, [30.0, 0.0, 30.0])] {
+            workload.invoices[0].time_ms = Some(send_ms);
+            let result = InvoiceResult { index: 0, outcome: Saved, latency: Duration::from_millis(latency_ms) };
+            let latencies = InvoiceTally::new(&workload, &[result], &BTreeSet::new()).build_report(0).latency_ms;
+            assert_eq!([latencies.online.max, latencies.after_outage.max, latencies.from_online.max], expected);
+        }
+    }
 
     #[test]
     fn an_invoice_that_is_both_late_and_refused_is_unsaved_once() {

@@ -162,8 +162,13 @@ impl Display for InvoiceReport {
         );
         write_line(formatter, "Live invoices", counts)?;
         write_line(formatter, "Latency (ms)", latency_ms.all)?;
-        let parts =
-            [("  hubs", latency_ms.hubs), ("  ordinary", latency_ms.ordinary), ("  unfaulted", latency_ms.unfaulted)];
+        let parts = [
+            ("  hubs", latency_ms.hubs),
+            ("  ordinary", latency_ms.ordinary),
+            ("  unfaulted", latency_ms.unfaulted),
+            ("  online", latency_ms.online),
+            ("  returned", latency_ms.after_outage),
+        ];
         let mut proper_parts = parts.into_iter().filter(|(_, part)| (1..latency_ms.all.count).contains(&part.count));
         proper_parts.try_for_each(|(label, part)| write_line(formatter, label, part))?;
         write_slowest(formatter, "  by second", &self.latency_ms_by_second)?;

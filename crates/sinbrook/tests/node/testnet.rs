@@ -143,6 +143,19 @@ fn run_saves_live_invoices_through_every_kind_of_fault() {
 }
 
 #[test]
+fn warm_up_clears_the_backlog_before_the_first_live_invoice() {
+    let fixture = Fixture::new("0,L1,b,a,5\n", "");
+    let output = fixture.spawn_run("net", "--warm-up-seconds 2 --target-percent 100").wait_with_output().unwrap();
+    assert_success(&output);
+    let report = fixture.read_report();
+    assert_eq!((report.score.hindsight_percent, report.invoices.saved_count), (Some(100.0), 1));
+    assert!(report.phase_seconds.iter().any(|(phase, seconds)| phase == "warm-up" && *seconds >= 2.0));
+    let fixture = Fixture::new("", "");
+    let output = fixture.spawn_run("net", "--warm-up-seconds 2").wait_with_output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("needs a workload with live invoices"));
+}
+
+#[test]
 fn run_survives_a_killed_relay_and_counts_an_unconnected_trustline_against_the_score() {
     // Both relays trade with a, b, c and d. In the loop a, e, f, only e and f have no relay.
     let fixture = Fixture::new(",7,e,a,1\n,8,f,e,1\n,9,a,f,1\n", "0,kill,r,3000\n");

@@ -45,7 +45,8 @@ struct NodeState {
     /// The run of the process that gave `statistics`.
     start_count: u32,
     polled_at: Time,
-    is_synced: bool,
+    /// `None` before the first poll.
+    unsynced_count: Option<usize>,
     is_at_rest: bool,
     is_idle: bool,
     has_caught_up: bool,
@@ -158,7 +159,7 @@ impl<'a> Monitor<'a> {
         let status = node.fetch_status().await?;
         anyhow::ensure!(start_count == node.process.borrow().start_count, "the node restarted during the request");
         let mut state = self.states[&node.firm].borrow_mut();
-        state.is_synced = status.synced_count >= node.count_remaining_peers() as u64;
+        state.unsynced_count = Some(node.count_remaining_peers().saturating_sub(status.synced_count as usize));
         state.has_caught_up = status.caught_up_count >= node.count_remaining_peers() as u64;
         state.is_at_rest = node.count_unsynced_ends(&status) == 0 && status.reservation_count == 0;
         (state.is_idle, state.receivable) = (status.idle, status.totals.receivable);
@@ -201,9 +202,9 @@ impl<'a> Monitor<'a> {
         self.states.values().filter(|state| !state.borrow().is_at_rest).count()
     }
 
-    /// Returns whether the latest poll of `node` showed no unsynced trustline.
-    pub fn is_synced(&self, node: &Node) -> bool {
-        self.states[&node.firm].borrow().is_synced
+    /// Returns whether the latest poll of `node` showed at most `absent_count` unsynced trustlines.
+    pub fn is_synced(&self, node: &Node, absent_count: usize) -> bool {
+        self.states[&node.firm].borrow().unsynced_count.is_some_and(|count| count <= absent_count)
     }
 
     /// Returns whether every node had caught up at its last poll.

@@ -61,8 +61,12 @@ impl Run<'_> {
     /// Returns the indexes of the unsynced local trustlines by their remote host, unless that is lost.
     async fn group_unsynced_trustlines(&self) -> anyhow::Result<BTreeMap<usize, Vec<usize>>> {
         let (network, hosts) = (self.network, &self.network.hosts);
+        let absent_firms = network.workload.find_absent((read_wall_clock() - self.start).as_millis() as u64);
         let list_unsynced = async |node: &Node| {
-            if hosts.get_count() == 1 || self.monitor.is_synced(node) {
+            // Listing every partner of each absent firm would be much of the load.
+            let absent_count = node.peers.iter().filter(|peer| absent_firms.contains(peer)).count();
+            if hosts.get_count() == 1 || absent_firms.contains(&node.firm) || self.monitor.is_synced(node, absent_count)
+            {
                 return Ok(Vec::new());
             }
             // A node that a fault has stopped lists nothing.
