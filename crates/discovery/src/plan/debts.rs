@@ -31,6 +31,20 @@ impl Planner {
         };
     }
 
+    /// Defers the pushes that an adopted level forces. They would start a plan outside a batch, which can raise the whole network.
+    pub(super) fn defer_forced_pushes(&mut self) {
+        let min_level = self.level - self.get_step();
+        let forced = self.residuals.iter().take_while(|(residual, _)| residual.level < min_level);
+        for link in Vec::from_iter(forced.map(|&(_, link)| link)) {
+            self.update_edge(link, |edge| {
+                let (bounds, max_bound) = (edge.get_unpruned_bounds(), edge.outflow.max(Amount::ZERO));
+                edge.admitted = Some(bounds.combine(bounds, |bound, _| bound.min(max_bound)));
+            });
+            self.deferred_links.insert(link);
+            self.is_postponed = false;
+        }
+    }
+
     pub fn is_deferred(&self, link: LinkId) -> bool {
         self.deferred_links.contains(&link)
     }

@@ -77,6 +77,7 @@ impl Planner {
             self.raise_level(
                 self.implied_levels.get(self.implied_levels.len().saturating_sub(1) / 2).map_or(0, |&level| level),
             );
+            self.defer_forced_pushes();
         }
     }
 
@@ -109,5 +110,30 @@ impl Planner {
         if self.pruning == Pruning::Active {
             self.pruning = Pruning::Frozen;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sinbrook_ledger::Debts;
+
+    use super::*;
+
+    #[test]
+    fn restore_that_an_adopted_level_forces_waits_for_the_next_batch() {
+        let (mut planner, now) = (Planner::default(), Time::default());
+        planner.set_link_count(3, 0);
+        for (link, level) in (0..).map(LinkId).zip([900, 1000, 1000]) {
+            planner.add_link(now, link);
+            planner.handle_debts(link, Debts { restorable_receivable: Amount(70), ..Debts::default() });
+            planner.handle_initial_level(now, link, level);
+        }
+        planner.expire_state(now + LINK_UP_DELAY);
+        planner.run_round(now + LINK_UP_DELAY);
+        assert_eq!((planner.get_level(), planner.get_outflow(LinkId(0))), (1000, Amount::ZERO));
+        assert!(planner.has_deferred_debt());
+        planner.start_batch(now + LINK_UP_DELAY);
+        planner.run_round(now + LINK_UP_DELAY);
+        assert_eq!(planner.get_outflow(LinkId(0)), Amount(70));
     }
 }
