@@ -1,4 +1,3 @@
-# Expected failure: bug 11002
 # Not in CI: it takes up to 12 minutes
 """After the last invoice of 150 firms, one wholesaler confirms a customer's bank payment every 20 s. Each payment renews the
 network's wait for small amounts, so loops of 600.00 beside invoices of 10,000.00 are not cancelled within 10 minutes (B5)."""

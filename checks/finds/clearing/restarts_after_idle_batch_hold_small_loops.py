@@ -1,4 +1,3 @@
-# Expected failure: bug 11006
 # Not in CI: it takes up to 12 minutes
 """150 firms stop invoicing, and 207 s later three quarters of them restart within 30 s. Firms that return after the resulting idle batch still
 hold small amounts, so their partners exclude them as stalled, and new loops of 30.00 wait about 440 s instead of at most about 140 s (C5)."""

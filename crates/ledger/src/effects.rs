@@ -67,8 +67,9 @@ pub enum LedgerEffect {
     ResumeSending(ConnectionId),
     /// Both ends have the same log.
     Synced(ConnectionId),
-    /// The peer sees an entry before any later message from this node, so loop detection may act on it.
-    Debts(ConnectionId, Debts, Option<(Reservation, ReservationStage)>),
+    /// The peer sees an entry before any later message from this node, so loop detection may act on it. The flag is set if
+    /// the entry is an invoice.
+    Debts(ConnectionId, Debts, Option<(Reservation, ReservationStage)>, bool),
     /// The result of [`Replica::is_clearing_paused`](crate::Replica::is_clearing_paused) or the currency may have changed.
     HoldsChanged(LinkId),
     /// Both ends have a `reserve` entry. The flag is set if this end must abort it, as judged at that entry, because a later

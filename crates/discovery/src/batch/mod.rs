@@ -3,6 +3,7 @@
 //! Planning costs about the same for one invoice as for thousands, so new debt is deferred, and a flood admits it at all
 //! nodes at once. The period of those batches grows while they follow each other, and shrinks while the network is idle.
 //! At the longest period most batches are heartbeats, which only tell that trade continues.
+//! Only an invoice is trade, and only trade starts or renews a hold. Any other change waits for the end of the hold, or starts a quiet batch.
 //! All nodes adopt the longest period, because one whose hold ended early would take the others' waiting plan for stalled links.
 //! Floods carry durations and no clock times, so the nodes' clocks need not agree. A wrong timing costs only hops or time.
 
@@ -33,18 +34,18 @@ pub struct BatchScheduler {
     period: Duration,
     /// The start of the last batch that was no heartbeat.
     admitted_at: Time,
-    /// Whether a document has changed one of the node's debts since the last batch.
-    has_new_document: bool,
+    /// Whether the node has saved an invoice since the last batch.
+    has_new_invoice: bool,
     /// The start of the last full batch, or of the first batch that the node knows of.
     full_started_at: Option<Time>,
-    /// The time of the node's last document, and until when small amounts do not wait because the network is idle.
-    document_at: Time,
+    /// The time of the node's last invoice, and until when small amounts do not wait because the network is idle.
+    invoice_at: Time,
     idle_end: Time,
     /// The last batch that the node has joined, and the link on which it has arrived.
     last_batch: Option<Batch>,
     source: Option<LinkId>,
-    /// The last time at which a link has come up, and with it debt that can wait.
-    link_up_at: Time,
+    /// The last time at which a document or a link that has come up has brought debt that can wait.
+    changed_at: Time,
     /// The ids of the last floods that the node has joined. A flood could otherwise circulate on a slow loop forever.
     joined_ids: VecDeque<u32>,
     /// The earliest time at which the node starts a batch, by when a burst is saved or a new neighbour has adopted its level.
@@ -57,11 +58,21 @@ impl BatchScheduler {
     /// Takes the `debts` of `link` after a document, before the planner does.
     pub fn handle_document(&mut self, context: &mut Context, link: LinkId, debts: Debts) {
         if self.estimator.record_document(context.now, link, context.planner.get_debts(link), debts) {
-            (self.document_at, self.has_new_document) = (context.now, true);
+            self.changed_at = context.now;
         }
         if !context.planner.has_deferred_debt() {
             self.ready_at = context.now + BATCH_DELAY;
         }
+    }
+
+    /// Takes an invoice that was saved at `now`, whether or not it is clearable yet.
+    pub fn handle_invoice(&mut self, now: Time) {
+        (self.invoice_at, self.has_new_invoice) = (now, true);
+    }
+
+    /// Returns whether the node has an invoice that no batch has covered, and that is recent enough to start a hold.
+    fn has_trade(&self, now: Time) -> bool {
+        self.has_new_invoice && now < self.invoice_at + HOLD_TIME
     }
 
     /// Takes a lift that has committed on one of the node's links.
@@ -72,7 +83,7 @@ impl BatchScheduler {
     /// Takes a `link` that has come up, before the planner takes its debts.
     pub fn handle_link_up(&mut self, context: &mut Context, link: LinkId) {
         self.overlay.handle_link_change(context.now, link);
-        self.link_up_at = context.now;
+        self.changed_at = context.now;
         if !context.planner.has_deferred_debt() {
             self.ready_at = context.now + 2 * LINK_UP_DELAY;
         }
@@ -83,7 +94,7 @@ impl BatchScheduler {
         }
     }
 
-    /// Takes a `link` that has gone down, before the planner does. In steady trade some firm is always absent.
+    /// Takes a `link` that has gone down, before the planner does.
     pub fn handle_link_down(&mut self, context: &mut Context, link: LinkId) {
         self.overlay.handle_link_change(context.now, link);
         self.source.take_if(|source| *source == link);
@@ -94,9 +105,10 @@ impl BatchScheduler {
         }
     }
 
-    /// Floods the news of the outage `id`, unless the node has just flooded one.
+    /// Floods the news of the outage `id`, unless the node has just flooded one. In steady trade some firm is always absent.
     pub fn announce_outage(&mut self, context: &mut Context, source: Option<LinkId>, id: u32) {
-        if context.now - context.outage_at >= OUTAGE_INTERVAL && self.join_flood(id) {
+        let is_due = context.now - context.outage_at >= OUTAGE_INTERVAL;
+        if is_due && context.hold.end <= context.now + MAX_FLOOD_TIME && self.join_flood(id) {
             context.outage_at = context.now;
             self.overlay.flood_message(context, source, &DiscoveryMessage::Outage(id));
         }
@@ -122,12 +134,26 @@ impl BatchScheduler {
         self.overlay.handle_subscription(now, link);
     }
 
+    /// Returns [`PlanMessage::lacks_hold`](crate::PlanMessage::lacks_hold).
+    pub fn lacks_hold(&self, context: &Context) -> bool {
+        context.hold.end.max(context.hold.local_idle_end).max(self.idle_end) <= context.now
+    }
+
+    /// Takes a message of a neighbour that lacks a hold. If this node's hold is established, its batches do not reach that one.
+    pub fn handle_missing_hold(&mut self, context: &mut Context, link: LinkId) {
+        if (context.hold.start + MAX_FLOOD_TIME..context.hold.end - MAX_FLOOD_TIME).contains(&context.now) {
+            self.overlay.add_link(context, link);
+        }
+    }
+
     /// Returns the state of the last batch, for a link that has come up.
-    pub fn build_period(&self, now: Time) -> Option<Period> {
+    pub fn build_period(&self, context: &Context) -> Option<Period> {
+        let now = context.now;
         let [age_ms, admission_age_ms, full_age_ms] = [self.started_at?, self.admitted_at, self.full_started_at?]
             .map(|time| (now - time).as_millis().min(u32::MAX.into()) as u32);
         let (period_ms, estimates) = (self.period.as_millis() as u32, self.estimator.get_estimates());
-        Some(Period { age_ms, admission_age_ms, full_age_ms, period_ms, estimates })
+        let (has_hold, idle_ms) = (now < context.hold.end, (self.idle_end - now).as_millis() as u32);
+        Some(Period { age_ms, admission_age_ms, full_age_ms, period_ms, estimates, has_hold, idle_ms })
     }
 
     /// Takes the `period` of a new neighbour. A node that has just started adopts it, so that it starts no batch early.
@@ -140,13 +166,18 @@ impl BatchScheduler {
             (self.started_at, self.admitted_at, self.full_started_at) =
                 (Some(started_at), admitted_at, Some(full_started_at));
             self.period = clamp_period(context, Duration::from_millis(period.period_ms.into()));
-            self.start_hold(context, started_at, false);
+            self.idle_end = context.now + Duration::from_millis(period.idle_ms.into()).min(IDLE_BATCH_DURATION);
+            self.start_hold(context, started_at, !period.has_hold);
         }
     }
 
     /// Joins a `batch` that has arrived on `link`, unless it is a duplicate or comes too soon. Its values may be arbitrary.
     pub fn handle_batch(&mut self, context: &mut Context, link: LinkId, batch: Batch) {
         context.planner.size_sketch &= batch.size_sketch;
+        // Its starter has missed the last batch.
+        if batch.kind == BatchKind::Quiet && context.now < context.hold.end {
+            return;
+        }
         self.estimator.merge_estimates(link, batch.estimates);
         let is_due = |time: Option<Time>| time.is_none_or(|time| time + self.period / 2 <= context.now);
         // Concurrent starters can disagree on the kind, so a node can join one batch twice.
@@ -154,32 +185,35 @@ impl BatchScheduler {
             BatchKind::Heartbeat => is_due(self.started_at),
             BatchKind::Partial => is_due(Some(self.admitted_at)),
             BatchKind::Full => is_due(self.full_started_at),
+            BatchKind::Quiet => is_due(self.started_at),
             BatchKind::Idle => self.idle_end <= context.now,
         };
-        if is_new && !self.joined_ids.contains(&batch.id) {
+        let period = clamp_period(context, Duration::from_millis(batch.period_ms.into()));
+        let starts_hold = batch.kind < BatchKind::Quiet && period > MAX_FULL_PERIOD && self.idle_end <= context.now;
+        let follows_quiet_batch = self.last_batch.is_some_and(|batch| batch.kind == BatchKind::Quiet);
+        if (is_new || (starts_hold && follows_quiet_batch)) && !self.joined_ids.contains(&batch.id) {
             self.start_batch(context, Some(link), batch);
         } else {
-            self.extend_period(context, link, Duration::from_millis(batch.period_ms.into()));
+            self.extend_period(context, link, period);
         }
     }
 
     /// Adopts and floods the `period` of the peer on `link` if that is longer than the one of the node's last batch.
     fn extend_period(&mut self, context: &mut Context, link: LinkId, period: Duration) {
-        let period = clamp_period(context, period);
         if let Some((started_at, batch)) = self.started_at.zip(self.last_batch)
             && is_period_longer(period, self.period)
         {
             self.period = period;
             if self.idle_end.max(context.hold.local_idle_end) <= started_at {
-                self.start_hold(context, started_at, false);
+                self.start_hold(context, started_at, batch.kind == BatchKind::Quiet);
             }
             self.flood_batch(context, Some(link), batch);
         }
     }
 
-    /// Floods the news that old excess is moving, unless the node has done so within `interval`.
+    /// Floods the news that old excess is moving, unless the node has done so within `interval`. A hold explains dead ends too.
     pub fn announce_planning(&self, context: &mut Context, source: Option<LinkId>, interval: Duration) {
-        if context.now - context.planning_at >= interval {
+        if context.hold.end <= context.now + MAX_FLOOD_TIME && context.now - context.planning_at >= interval {
             context.planning_at = context.now;
             self.overlay.flood_message(context, source, &DiscoveryMessage::Planning);
         }
@@ -190,7 +224,7 @@ impl BatchScheduler {
     /// False batches would make small amounts wait after trade has ended. One node has too few documents to notice that end.
     pub fn handle_idle_check(&mut self, context: &mut Context, hop_count: u8) {
         let now = context.now;
-        if now - self.document_at < IDLE_TIMES.start || now < self.idle_end {
+        if now - self.invoice_at < IDLE_TIMES.start || now < self.idle_end {
             return;
         }
         if context.hold.local_idle_end <= now {
@@ -231,9 +265,12 @@ impl BatchScheduler {
                 self.backlog_at = context.planner.joining_end;
             }
         }
+        if now < context.hold.end && !self.has_trade(now) && context.planner.has_deferred_debt() {
+            context.planner.postpone_deferred_debt();
+        }
         if self.get_start_time(context).is_some_and(|time| time <= now) {
-            let id = context.random.random();
-            self.start_batch(context, None, Batch { id, kind: BatchKind::Heartbeat, ..Batch::default() });
+            let (id, kind) = (context.random.random(), self.get_own_kind(now));
+            self.start_batch(context, None, Batch { id, kind, ..Batch::default() });
         }
         if context.hold.end <= now && context.planner.has_postponed_changes() {
             context.planner.start_batch(now);
@@ -258,11 +295,16 @@ impl BatchScheduler {
         let period_end = self.started_at.map_or(self.ready_at, |time| self.ready_at.max(time + self.period));
         let time = [self.backlog_at, context.planner.joining_end].into_iter().flatten().fold(period_end, Time::max);
         let renews_hold =
-            self.has_new_document && self.period == MAX_PERIOD && time.max(context.now) < context.hold.end;
+            self.has_trade(context.now) && self.period == MAX_PERIOD && time.max(context.now) < context.hold.end;
         (renews_hold || context.planner.has_deferred_debt()).then_some(time)
     }
 
-    /// Returns the kind of batch that is due at `time`.
+    /// Returns the least kind of batch that the node's own changes need at `now`.
+    fn get_own_kind(&self, now: Time) -> BatchKind {
+        if self.has_trade(now) { BatchKind::Heartbeat } else { BatchKind::Quiet }
+    }
+
+    /// Returns the kind of batch that is due at `time` if trade continues.
     fn get_due_kind(&self, time: Time) -> BatchKind {
         let is_steady = self.period == MAX_PERIOD && self.idle_end <= time && !self.estimator.is_credit_urgent();
         if is_steady && time + MAX_PERIOD / 2 < self.admitted_at + ADMISSION_INTERVAL {
@@ -277,11 +319,17 @@ impl BatchScheduler {
     /// Admits the deferred debt if that is due, and floods `batch`. It returns to `source` only with a longer period.
     fn start_batch(&mut self, context: &mut Context, mut source: Option<LinkId>, mut batch: Batch) {
         let now = context.now;
+        // Changes that are no trade must not keep trade from starting a hold.
+        if batch.kind == BatchKind::Quiet && self.has_trade(now) {
+            (source, batch.id, batch.kind) = (None, context.random.random(), BatchKind::Partial);
+        }
         let idle_time = self.started_at.map_or(Duration::MAX, |time| now - (time + self.period));
-        let own_period = self.period.mul_f64(2.0 * (-idle_time.div_duration_f64(PERIOD_HALF_LIFE)).exp2());
+        let growth = 2.0 * (-idle_time.div_duration_f64(PERIOD_HALF_LIFE)).exp2();
+        let is_quiet = batch.kind == BatchKind::Quiet;
+        let own_period = self.period.mul_f64(if is_quiet { growth.min(MAX_QUIET_GROWTH) } else { growth });
         let source_period = Duration::from_millis(batch.period_ms.into());
         (self.started_at, self.period) = (Some(now), clamp_period(context, own_period.max(source_period)));
-        (self.has_new_document, self.source) = (false, source);
+        (self.has_new_invoice, self.source) = (false, source);
         self.join_flood(batch.id);
         // False heartbeats must not defer debt for good, so any node can turn one into a new flood.
         if batch.kind == BatchKind::Heartbeat && self.get_due_kind(now) != BatchKind::Heartbeat {
@@ -307,14 +355,14 @@ impl BatchScheduler {
             context.delay_walks(self.period / 4);
         }
         if self.idle_end.max(context.hold.local_idle_end) <= now {
-            self.start_hold(context, now, batch.kind == BatchKind::Idle);
+            self.start_hold(context, now, batch.kind >= BatchKind::Quiet);
         }
         if batch.kind == BatchKind::Idle {
             (self.idle_end, context.hold.local_idle_end) = (now + IDLE_BATCH_DURATION, now);
         }
         self.last_batch = Some(batch);
         self.flood_batch(context, source.filter(|_| !is_period_longer(self.period, source_period)), batch);
-        if [self.document_at, self.link_up_at].into_iter().any(|time| IDLE_TIMES.contains(&(now - time))) {
+        if [self.invoice_at, self.changed_at].into_iter().any(|time| IDLE_TIMES.contains(&(now - time))) {
             self.handle_idle_check(context, 0);
         }
     }

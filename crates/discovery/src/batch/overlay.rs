@@ -1,6 +1,7 @@
 //! The links that carry floods. They are few, so one flood costs about three messages per node.
 //!
-//! Random links can miss the few trustlines between two groups of firms. Each group then has its own batches.
+//! Random links can miss the few trustlines between two groups of firms. Such a link is added once a plan crosses it from a
+//! group without a hold.
 
 use std::collections::BTreeSet;
 
@@ -46,8 +47,14 @@ impl Overlay {
         self.subscribe_at = None;
         let candidates = context.planner.iter_links().filter(|link| !self.links.contains(link));
         for link in candidates.sample(&mut context.random, SUBSCRIPTION_COUNT - self.subscriptions.len()) {
-            self.links.insert(link);
             self.subscriptions.insert(link);
+            self.add_link(context, link);
+        }
+    }
+
+    /// Makes `link` carry floods for the rest of its epoch.
+    pub fn add_link(&mut self, context: &mut Context, link: LinkId) {
+        if self.links.insert(link) {
             context.send_message(link, DiscoveryMessage::Subscribe);
         }
     }

@@ -9,6 +9,10 @@ pub const SUBSCRIPTION_COUNT: usize = 2;
 pub const MIN_PERIOD: Duration = Duration::from_secs(1);
 pub const MAX_PERIOD: Duration = Duration::from_secs(60);
 pub const PERIOD_HALF_LIFE: Duration = Duration::from_secs(10);
+/// A quiet batch multiplies the period by at most this, so links that return for 40 s wait for at most 8 s.
+pub const MAX_QUIET_GROWTH: f64 = 1.25;
+/// The time within which a flood reaches all nodes of an ordinary network.
+pub const MAX_FLOOD_TIME: Duration = Duration::from_secs(5);
 /// A node adopts a neighbour's period that exceeds its own by this factor. Their holds then differ by at most 12 s, which is
 /// less than the grace time of a stalled link.
 pub const MAX_PERIOD_RATIO: f64 = 1.2;
@@ -27,7 +31,7 @@ pub const HOLD_TIME: Duration = Duration::from_secs(70);
 pub const HOLD_HALF_LIFE: Duration = Duration::from_secs(1);
 /// After small amounts have waited for this long, a batch ends that wait as if the network were idle.
 pub const MAX_HOLD_DURATION: Duration = Duration::from_hours(24);
-/// A node is *idle* from the start of this range after its last document, and sends an idle check with each batch within it.
+/// A node is *idle* from the start of this range after its last invoice, and sends an idle check with each batch within it.
 pub const IDLE_TIMES: Range<Duration> = Duration::from_secs(200)..Duration::from_secs(330);
 /// After a check has passed this many idle nodes, small amounts do not wait for this time. Four of five nodes are idle
 /// in ordinary trade, so half of that count would be reached daily among 500 firms.

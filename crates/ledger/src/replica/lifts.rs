@@ -41,7 +41,8 @@ impl Replica {
             Operation::Unlock(_) => Some(ReservationStage::Aborted),
             _ => Some(ReservationStage::Reserved),
         };
-        LedgerEffect::Debts(self.connection, self.get_debts(), applied.reservation.zip(stage))
+        let is_invoice = matches!(&entry.operation, Operation::Document(document) if document.get_invoice().is_some());
+        LedgerEffect::Debts(self.connection, self.get_debts(), applied.reservation.zip(stage), is_invoice)
     }
 
     /// Returns whether an invoice of this end waits for reservations. A new restore could take the credit that it needs.
@@ -63,7 +64,7 @@ impl Replica {
         self.is_past_cut_off = cut_off_time.is_some_and(|time| time <= clocks.system_time);
         let is_stopped = cut_off_time.is_some() && self.refuses_restores(clocks);
         if std::mem::replace(&mut self.has_stopped_restores, is_stopped) != is_stopped && self.is_synced() {
-            let effect = LedgerEffect::Debts(self.connection, self.get_debts(), None);
+            let effect = LedgerEffect::Debts(self.connection, self.get_debts(), None, false);
             // It follows the effects of the entries so far.
             if self.side == Side::Sequencer { effects.emit_when_durable(effect) } else { effects.emit(effect) }
         }

@@ -1,6 +1,7 @@
 //! Fault tests of the real node in the simulator. `docs/testing.md` lists the random sets.
 
 mod answers;
+mod batches;
 mod blocks;
 mod campaign;
 mod clearing_states;

@@ -284,13 +284,11 @@ fn burst_among_40_of_400_firms_keeps_p5() {
 }
 
 #[test]
-#[should_panic(expected = "bug 9604: P5")]
 fn release_among_12_firms_keeps_p5() {
     History::new(22_001_183).run().expect("bug 9604");
 }
 
 #[test]
-#[should_panic(expected = "bug 9605: silence")]
 fn network_of_400_firms_with_repeated_outage_floods_is_idle_after_ten_minutes() {
     History::new(22_007_778).run().expect("bug 9605");
 }

@@ -116,7 +116,6 @@ fn documents_faults_and_cut_offs_that_meet_an_open_restore_break_no_promise() {
 }
 
 #[test]
-#[should_panic(expected = "bug 9603: silence")]
 fn loop_that_aborts_until_a_late_cut_off_is_idle_in_time() {
     run_restore_rounds(Scenario::new(22_001_725, NetworkSize::Small, SEVERITIES, 1)).expect("bug 9603");
 }
