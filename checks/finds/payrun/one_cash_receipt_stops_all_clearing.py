@@ -1,4 +1,3 @@
-# Expected failure: bug 12802
 """A stranger has paid one invoice into Xero's petty cash 60 days ago. That account has no statements, and the main account is reconciled
 up to today. The posted day stays 61 days old, so nothing is set off. In the control that receipt is on the main account."""
 

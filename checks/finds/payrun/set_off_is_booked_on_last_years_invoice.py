@@ -1,4 +1,3 @@
-# Expected failure: bug 12811
 """Numbers restart each year. Last year's invoice 1 has had a set-off, is still open, and has left its window. A set-off of this year's
 invoice 1 is booked on last year's in Xero, and the connector then stops. In the control this year's has the number 2."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 12809
 """A partner collects its own bills by direct debit, which its Tryton party says. Tryton copies that flag into a hidden field of each sales
 invoice too. The connector excludes those sales, so the partner's payment run never pays them. In the control the party lacks the flag."""
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use sinbrook_formats::import::matching::RowMatch;
 use sinbrook_formats::import::{FileSide, ImportError, ImportItem, ParsedFile};
-use sinbrook_formats::numbers::get_number_key;
+use sinbrook_formats::numbers::{get_number_key, remove_year};
 use sinbrook_reports::Direction;
 use sinbrook_reports::exports::{Booking, parse_reference};
 use sinbrook_reports::notices::format_notice_number;
@@ -32,6 +32,11 @@ fn get_account_key(reference: &str, direction: Direction) -> AccountKey {
     (parse_reference(reference).map_or("", |(prefix, _)| prefix).into(), direction as u8)
 }
 
+/// Returns the key of a trustline's `number`, with the year that tells it from an earlier document of that number.
+fn get_document_key(number: &str) -> String {
+    get_number_key(number) + &number[remove_year(number).len()..]
+}
+
 /// Returns a row of the party with `name` and `code`. `row` identifies its record in the books.
 pub(crate) fn build_party_item(row: usize, name: Option<&String>, code: Option<&String>) -> ImportItem {
     ImportItem {
@@ -53,10 +58,7 @@ impl<P: Clone + Default + PartialEq> Matches<P> {
         // The import refuses an invoice in another currency, but a set-off must not be booked beside it.
         files.iter_mut().flat_map(|file| &mut file.items).for_each(|item| item.currency = None);
         let (mut row_matches, mut matches) = (matcher(&files)?, Self::default());
-        let dates = HashMap::<_, _>::from_iter(
-            files.iter().flat_map(|file| &file.items).map(|item| (item.row, item.issue_date)),
-        );
-        row_matches.sort_by_key(|item| (!item.has_set_off, !item.has_code, dates.get(&Some(item.row)), item.row));
+        row_matches.sort_by_key(|item| (!item.has_code, item.row));
         for RowMatch { row, side, trustline_id, number, .. } in row_matches {
             let direction = if side == FileSide::Receivables { Direction::Receivable } else { Direction::Payable };
             let (key, party) = ((format_notice_number(trustline_id, ""), direction as u8), get_party(row as usize));
@@ -65,7 +67,7 @@ impl<P: Clone + Default + PartialEq> Matches<P> {
                 parties.push(party);
             }
             if !number.is_empty() {
-                matches.rows.entry((key, get_number_key(&number))).or_default().push(row as usize);
+                matches.rows.entry((key, get_document_key(&number))).or_default().push(row as usize);
             }
         }
         Ok(matches)
@@ -78,10 +80,9 @@ impl<P: Clone + Default + PartialEq> Matches<P> {
         Self::from_statement(matcher, files.into(), |row| parties[row].0.clone())
     }
 
-    /// Returns the rows of the document that a line of the set-off `reference` names as `number`. If numbers restart each
-    /// year there can be several, of which those with a set-off come first, and then the oldest.
+    /// Returns the rows of the document that a line of the set-off `reference` names as `number`.
     pub fn find_rows(&self, reference: &str, direction: Direction, number: &str) -> &[usize] {
-        self.rows.get(&(get_account_key(reference, direction), get_number_key(number))).map_or(&[], Vec::as_slice)
+        self.rows.get(&(get_account_key(reference, direction), get_document_key(number))).map_or(&[], Vec::as_slice)
     }
 
     /// Returns at least one party whose balance counts for the account `direction` of `booking`: those with a document on

@@ -492,6 +492,18 @@ def test_attests_the_earliest_day_of_all_bank_accounts(pair: Pair) -> None:
     assert (status["posted_through"], status["warnings"]) == (str(network.today - timedelta(days=3)), [])
 
 
+def test_waits_a_week_for_an_account_without_statements(pair: Pair) -> None:
+    books, network = pair.xero.books, pair.network
+    pair.add_document("ACCREC", "M-9", 50, "Market")
+    receipt_day = network.today
+    books.record_transfer("ACCREC", "M-9", 5, receipt_day, "second")["IsReconciled"] = False
+    for day_count in range(1, 9):
+        pair.advance_day()
+        books.record_transfer("ACCREC", "M-9", 1, network.today)
+        last_day = receipt_day if day_count <= 7 else network.today
+        assert pair.mill.run_connector()["posted_through"] == str(last_day - timedelta(days=1))
+
+
 def test_names_a_set_off_whose_bill_is_entered_at_another_contact(pair: Pair) -> None:
     pair.set_off_bill("B-1", "300", is_entered=False)
     assert pair.mill.run_connector()["warnings"] == []

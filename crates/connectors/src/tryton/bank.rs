@@ -10,7 +10,7 @@ use sinbrook_protocol::Amount;
 use super::Tryton;
 use super::ledger::BANK_JOURNAL_TYPES;
 use super::session::encode_date;
-use crate::posted_day::{BankEvidence, EVIDENCE_DAYS};
+use crate::posted_day::{BankEvidence, EVIDENCE_DAYS, LastEntry};
 use crate::{Result, subtract_days};
 
 #[derive(PartialEq, Eq, Hash, Deserialize)]
@@ -52,7 +52,7 @@ impl Tryton {
         lines.sort_by_key(|line| (line.move_id, -line.debit));
         lines.dedup_by_key(|line| line.move_id);
         lines.sort_by_key(|line| line.date);
-        let mut last_days = BTreeMap::new();
+        let mut last_entries = BTreeMap::new();
         for (account, receipt_day) in
             HashMap::<_, _>::from_iter(lines.into_iter().map(|line| (line.account, line.date)))
         {
@@ -60,12 +60,13 @@ impl Tryton {
             let domain =
                 json!([self.company, ["state", "=", "posted"], ["date", "<=", encode_date(today)], statement_lines]);
             let statement_day = self.session.find_value("account.move", domain, ["date", "DESC"])?;
-            last_days.insert(account.rec_name, receipt_day.max(statement_day.unwrap_or(receipt_day)));
+            let day = receipt_day.max(statement_day.unwrap_or(receipt_day));
+            last_entries.insert(account.rec_name, LastEntry { has_statement: statement_day.is_some(), day });
         }
         let closed_periods = json!([["state", "!=", "open"], ["type", "=", "standard"]]);
         let domain = json!([self.company, closed_periods, ["end_date", "<=", encode_date(today)]]);
         Ok(BankEvidence {
-            last_days,
+            last_entries,
             closed_day: self.session.find_value("account.period", domain, ["end_date", "DESC"])?,
         })
     }

@@ -133,7 +133,11 @@ impl Invoice {
     /// Returns why its open `lines` may be paid otherwise than by a transfer between its party and this firm.
     fn find_exclusion(&self, lines: &[&Line]) -> Option<ItemExclusion> {
         let (party, is_sale) = (self.get_open_party(lines), self.get_direction() == Direction::Receivable);
-        let has_mandate = |line: &&Line| is_sale && !line.party.reception_direct_debits.is_empty();
+        // Tryton copies a party's flag to its sales too, where it means nothing.
+        let is_debited = |line: &&Line| match is_sale {
+            true => !line.party.reception_direct_debits.is_empty(),
+            false => is_true(&line.payment_direct_debit),
+        };
         let payments =
             lines.iter().filter(|line| !self.lines_to_pay.contains(&line.id) && line.split_description().is_none());
         let paid_amount: Amount = payments.map(|line| line.get_balance().abs()).sum();
@@ -142,7 +146,7 @@ impl Invoice {
                 Exclusion::Assigned,
                 format!("its open line has the party {:?}", party.name.as_ref().unwrap_or(&party.code)),
             )
-        } else if lines.iter().any(|line| is_true(&line.payment_direct_debit) || has_mandate(line)) {
+        } else if lines.iter().any(is_debited) {
             (Exclusion::Collected, "it is paid by direct debit".into())
         } else if lines.iter().filter_map(|line| line.payment_amount_cache).sum::<Amount>() > paid_amount {
             (Exclusion::Collected, "it has a payment order that is not booked".into())

@@ -7,6 +7,7 @@ use serde::Deserialize;
 
 use super::ledger::Ledger;
 use super::records::{AccountLink, BankTransaction, Payment};
+use crate::posted_day::LastEntry;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
@@ -31,25 +32,30 @@ impl BankEntries {
         self.payments.iter().filter(|item| item.payment_type == "ACCRECPAYMENT" && item.convert_to_line().is_none())
     }
 
-    /// Returns the day of the last reconciled entry up to `today` of each account with a receipt, by its name. An account
+    /// Returns the last reconciled entry up to `today` of each account with a receipt, by its name. An account
     /// without any counts with its last receipt, which proves nothing by itself.
-    pub fn find_last_days(&self, accounts: &[BankAccount], clearing_id: &str, today: Date) -> BTreeMap<String, Date> {
+    pub fn find_last_entries(
+        &self,
+        accounts: &[BankAccount],
+        clearing_id: &str,
+        today: Date,
+    ) -> BTreeMap<String, LastEntry> {
         let receipt_accounts = HashSet::<_>::from_iter(self.list_receipts().map(|receipt| &receipt.account.id));
         let payments = self.payments.iter().map(|item| (&item.account.id, item.is_reconciled, item.date));
         let transactions = self.transactions.iter().map(|item| (&item.bank_account.id, item.is_reconciled, item.date));
-        let mut last_entries = HashMap::new();
+        let mut last_entries = HashMap::<_, LastEntry>::new();
         for (id, is_reconciled, day) in payments.chain(transactions).filter(|(id, ..)| receipt_accounts.contains(id)) {
             let (Some(id), Some(day)) = (id.as_ref(), day.filter(|day| *day <= today)) else { continue };
             let account = accounts.iter().find(|account| account.id == *id);
             // A payment can also be made to a ledger account, which has no statements.
             if id != clearing_id && account.map_or(is_reconciled, |account| account.status == "ACTIVE") {
                 let name = account.and_then(|account| account.name.as_ref()).unwrap_or(id);
-                let last_entry = last_entries.entry(name).or_insert((is_reconciled, day));
-                *last_entry = (is_reconciled, day).max(*last_entry);
+                let entry = LastEntry { has_statement: is_reconciled, day };
+                last_entries.entry(name).and_modify(|last| *last = entry.max(*last)).or_insert(entry);
             }
         }
-        let has_statement = last_entries.values().any(|(is_reconciled, _)| *is_reconciled);
-        last_entries.into_iter().filter(|_| has_statement).map(|(name, (_, day))| (name.clone(), day)).collect()
+        let has_statement = last_entries.values().any(|entry| entry.has_statement);
+        last_entries.into_iter().filter(|_| has_statement).map(|(name, entry)| (name.clone(), entry)).collect()
     }
 
     /// Makes the transfers in `ledger` that only quote a set-off count as none. Another account than `clearing_id` may be

@@ -310,7 +310,11 @@ impl Connector for Xero {
         // The evidence precedes the ledger, which therefore has all that it proves.
         self.bank_entries = self.read_bank_entries(subtract_days(request.today, EVIDENCE_DAYS))?;
         let evidence = BankEvidence {
-            last_days: self.bank_entries.find_last_days(&self.bank_accounts, &self.clearing_account_id, request.today),
+            last_entries: self.bank_entries.find_last_entries(
+                &self.bank_accounts,
+                &self.clearing_account_id,
+                request.today,
+            ),
             closed_day: self.lock_date.filter(|day| *day <= request.today),
         };
         let (posted_through, warning) = evidence.select_posted_day(request);

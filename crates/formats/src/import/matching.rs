@@ -22,10 +22,8 @@ pub struct RowMatch {
     pub side: FileSide,
     /// Its trustline.
     pub trustline_id: TrustlineId,
-    /// The number under which the trustline has it, or else its own.
+    /// The number under which the trustline has it or would get it.
     pub number: String,
-    /// A set-off has paid a part of that invoice.
-    pub has_set_off: bool,
     /// Its counterparty matches by the account code.
     pub has_code: bool,
 }

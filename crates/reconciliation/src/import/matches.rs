@@ -25,17 +25,17 @@ pub fn match_export_rows(
     for ((link, side), rows) in account_rows {
         planner.read_draft(link, |draft| {
             let creditor = draft.get_creditor(side);
-            let (mut numbers, set_offs) =
-                (NumberIndex::new(&planner, creditor, &rows), draft.sum_set_offs(creditor, 0));
+            let mut numbers = NumberIndex::new(&planner, creditor, &rows);
             for row in &rows {
                 let item = row.item;
-                let (number, has_set_off) = match row.result_index.map(|_| numbers.identify_item(draft, item)) {
-                    Some(Ok(DocumentMatch::Known(saved))) => (saved.number, set_offs.contains_key(&saved.sequence)),
-                    _ => (item.number.clone(), false),
+                let number = match row.result_index.map(|_| numbers.identify_item(draft, item)) {
+                    Some(Ok(DocumentMatch::Known(saved))) => saved.number,
+                    Some(Ok(DocumentMatch::New(number))) => number,
+                    _ => item.number.clone(),
                 };
                 let has_code = planner.counterparties.has_code(&item.counterparty, &item.counterparty_aliases);
                 let (row, trustline_id) = (item.row.unwrap_or_default(), draft.account.id);
-                matches.push(RowMatch { row, side, trustline_id, number, has_set_off, has_code });
+                matches.push(RowMatch { row, side, trustline_id, number, has_code });
             }
         })?;
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use jiff::civil;
 use serde::{Deserialize, Serialize};
 use sinbrook_formats::calendar::to_civil_date;
+use sinbrook_formats::numbers::remove_year;
 use sinbrook_protocol::{Amount, Date, Time, TrustlineId};
 
 use super::payments::PaymentReader;
@@ -26,7 +27,7 @@ pub struct BookingLine {
     pub reference: String,
     /// The account.
     pub direction: Direction,
-    /// The invoice that it pays. It is empty for a payment on account.
+    /// The invoice that it pays, by its number on the trustline. It is empty for a payment on account.
     pub document_number: String,
     /// Positive if it goes into the clearing account.
     pub amount: Amount,
@@ -118,6 +119,7 @@ impl SetOffExports {
             first_date: settled_exports.iter().map(|export| export.get_summary().to).max(),
         };
         let mut reader = PaymentReader::new(snapshot, ledger);
+        reader.keeps_years = true;
         for trustline in &snapshot.trustlines {
             let prefix = format_notice_number(trustline.id, "");
             let mut last_sequence = find_last_sequence(settled_exports.iter().copied(), trustline.id);
@@ -135,6 +137,7 @@ impl SetOffExports {
                     let (mut lines, date) = (read_lines(&mut reader, &row)?, to_civil_date(row.date));
                     plan.first_date = plan.first_date.map(|first_date| first_date.min(date));
                     if let Some((_, booked_lines)) = part {
+                        adopt_booked_numbers(&mut lines, booked_lines);
                         let keys = BTreeSet::from_iter(booked_lines.iter().map(|line| line.get_key()));
                         let is_booked = |line: &mut BookingLine| !has_separate_lines || keys.contains(&line.get_key());
                         check_lines(trustline, booked_lines, &Vec::from_iter(lines.extract_if(.., is_booked)))?;
@@ -239,6 +242,23 @@ fn read_lines(reader: &mut PaymentReader, row: &NoticeRow) -> Result<Vec<Booking
         amount: payment.amount,
     });
     Ok(lines.collect())
+}
+
+/// Removes the year from the numbers of those `lines` that release 0.5.0 has `booked` without it.
+fn adopt_booked_numbers(lines: &mut [BookingLine], booked: &[&BookingLine]) {
+    let remove_line_year =
+        |line: &BookingLine| BookingLine { document_number: remove_year(&line.document_number).into(), ..line.clone() };
+    let old_lines = Vec::from_iter(lines.iter().map(remove_line_year));
+    let (old_sums, booked_sums) = (sum_lines(&old_lines), sum_lines(booked.iter().copied()));
+    for (line, old_line) in lines.iter_mut().zip(&old_lines) {
+        let booked_sum = booked_sums.get(&old_line.get_key());
+        if booked_sum.is_some()
+            && booked_sum == old_sums.get(&old_line.get_key())
+            && !booked_sums.contains_key(&line.get_key())
+        {
+            *line = old_line.clone();
+        }
+    }
 }
 
 fn check_lines(trustline: &Trustline, booked: &[&BookingLine], expected: &[BookingLine]) -> Result<(), ReportError> {

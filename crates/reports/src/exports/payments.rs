@@ -39,11 +39,13 @@ pub(super) struct PaymentReader<'a> {
     ledger: &'a dyn LedgerReader,
     /// Those of the links that have been read, indexed by [`Direction`].
     restored_parts: HashMap<u32, [RestoredParts; 2]>,
+    /// Numbers keep the year that an import has appended, so each identifies one invoice.
+    pub keeps_years: bool,
 }
 
 impl<'a> PaymentReader<'a> {
     pub fn new(snapshot: &'a Snapshot, ledger: &'a dyn LedgerReader) -> Self {
-        Self { snapshot, ledger, restored_parts: HashMap::new() }
+        Self { snapshot, ledger, restored_parts: HashMap::new(), keeps_years: false }
     }
 
     /// Returns the payments of `notice`, under the export date `date`.
@@ -61,7 +63,10 @@ impl<'a> PaymentReader<'a> {
                 let is_invoice = line.kind == MovementKind::Invoice;
                 let direction = if is_invoice { claim_direction } else { claim_direction.get_opposite() };
                 for (number, amount) in self.split_line(trustline, direction, line)? {
-                    let number = find_original_number(self.ledger, trustline, direction, line.kind, number)?;
+                    let number = match self.keeps_years {
+                        true => number,
+                        false => find_original_number(self.ledger, trustline, direction, line.kind, number)?,
+                    };
                     add_payment(direction, number, amount);
                 }
             }
