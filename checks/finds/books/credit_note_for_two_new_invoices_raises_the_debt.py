@@ -1,4 +1,3 @@
-# Expected failure: bug 12806
 """With the source typed, a sales list has two new invoices and one credit note that has closed both. The invoices are posted at their
 totals and the credit note is skipped. In the control it has closed one invoice of its amount."""
 

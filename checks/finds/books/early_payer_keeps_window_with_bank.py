@@ -1,4 +1,3 @@
-# Expected failure: bug 10516
 """With the source bank, a customer that has paid 90% of its debt weeks before it was due keeps its window, so its next invoice is set off.
 The control has the same history with the source books."""
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 10519
 """With source bank --from DAY, the first sales list has an invoice that was due before DAY, and paid after it. The invoice is skipped and
 its payment is booked, so the other invoices fall by that amount. The control's invoice is due after DAY."""
 

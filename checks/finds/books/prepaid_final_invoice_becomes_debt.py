@@ -1,4 +1,3 @@
-# Expected failure: bug 12807
 """With the source typed, a customer has paid a deposit invoice of 1000, and that payment is recorded. The final e-invoice has the total
 1000, all prepaid, and nothing payable. It is posted as debt. The control does not import it."""
 

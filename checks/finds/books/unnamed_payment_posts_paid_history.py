@@ -1,4 +1,3 @@
-# Expected failure: bug 12801
 """With the source bank, a customer is billed 500 each month. It has paid INV-1 before the first bank day, and pays INV-2 afterwards
 without a number. The next sales list posts INV-1 as debt. In the control the transfer names INV-2. With another --amount of INV-2,
 each list refuses INV-1 instead, however long ago it was due."""

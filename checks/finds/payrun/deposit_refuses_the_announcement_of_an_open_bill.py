@@ -1,4 +1,3 @@
-# Expected failure: bug 12707
 """Mill's books have an open bill of 500.00, and a deposit of 2,000.00 for another order, which pays no invoice with the source books.
 Bakery cannot announce its transfer for the bill. The control has no deposit."""
 

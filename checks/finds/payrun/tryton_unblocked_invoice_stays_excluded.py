@@ -1,4 +1,3 @@
-# Expected failure: bug 12810
 """A sales invoice is blocked in Tryton for one run of the connector, and then unblocked. It stays excluded without a warning, and the
 customer's payment run never pays it. In the control it is unblocked before that run."""
 

@@ -158,9 +158,13 @@ impl Allocator<'_> {
         self.history.record_event(ItemEvent::Credited { invoice: id, amount });
         let row = Row::Credited((self.get_credited_amount(creditor, id) + amount).min(Amount::MAX));
         self.items.changes.write_row((Queue::Credited(creditor), Position::from_sequence(id.sequence)), Some(row));
-        let has_debits = |invoice: Item| invoice.get_limits().debited > Amount::ZERO;
-        if self.rules >= EntryRules::Version9 && self.find_item(creditor, id).is_some_and(has_debits) {
+        let Some(invoice) = self.find_item(creditor, id).filter(|_| self.rules >= EntryRules::Version9) else { return };
+        if invoice.get_limits().debited > Amount::ZERO {
             self.change_invoice_limits(creditor, Some(id), |limits| limits.debited += amount);
+        } else if self.rules >= EntryRules::Version11 && invoice.remainder > invoice.ceiling {
+            // A statement has raised the remainder above what the set-offs leave, so the credit note may lower only that excess.
+            let credited_amount = self.get_credited_amount(creditor, id);
+            self.change_invoice_limits(creditor, Some(id), |limits| limits.debited = credited_amount);
         }
     }
 
@@ -337,9 +341,23 @@ impl Allocator<'_> {
         }
     }
 
+    /// Returns whether payments to `creditor` show how early its debtor pays, as statements do with `books`.
+    pub(super) fn counts_early_payments(&self, creditor: Side) -> bool {
+        self.rules >= EntryRules::Version11 && self.items.get_source(creditor) == Source::Bank
+    }
+
     pub(super) fn reduce_item(&mut self, source: Option<u64>, mut item: Item, amount: Amount, is_set_off: bool) {
         self.update_item(&mut item, |allocator, item| {
             item.lower_remainder(amount, is_set_off);
+            // A part payment may be a deposit, which says nothing about when the debtor settles its bills.
+            let is_settled = !is_set_off && !allocator.is_credit_note && item.remainder == Amount::ZERO;
+            if is_settled && allocator.counts_early_payments(item.creditor) {
+                allocator.items.get_account_mut(item.creditor).count_early_decrease(
+                    item,
+                    amount,
+                    allocator.credit_date,
+                );
+            }
             if !is_set_off && item.remainder > Amount::ZERO {
                 let unlisted_amount = allocator.add_unlisted_decrease(item, amount, allocator.credit_date);
                 item.change_limits(|limits| limits.lower_payable(unlisted_amount));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Allocator, HoldId, HoldRow, Item, ItemEvent, ItemId, Queue, Row, Share};
-use crate::{Amount, EntryRules, HoldReason, Side};
+use crate::{Amount, EntryRules, HoldReason, Side, Source};
 
 /// The most invoices that a hold covers without naming them, which bounds the time and memory of its entries.
 pub(super) const MAX_COVERED_INVOICES: usize = 1000;
@@ -127,7 +127,7 @@ impl Allocator<'_> {
     }
 
     /// Returns the sum of the parts of the remainders of the invoices of `creditor` that announcements cover, and of its
-    /// unapplied credit. The source has the money of an announcement whose fifth day is posted, so that counts once.
+    /// unapplied credit unless the source is `books`, whose credit pays no invoice. The source has the money of an announcement whose fifth day is posted, so that counts once.
     pub fn sum_paid_parts(&mut self, creditor: Side) -> Amount {
         let (mut parts, covered_sequence) = (BTreeMap::new(), self.find_last_covered_announcement(creditor));
         self.scan_rows(Queue::Announcements(creditor), |allocator, _, row| {
@@ -141,7 +141,10 @@ impl Allocator<'_> {
             }
         });
         let [announced, uncovered] = [0, 1].map(|index| Amount::sum_capped(parts.values().map(|part| part[index])));
-        announced.max(uncovered + self.get_unlifted_credit(creditor))
+        match self.items.get_source(creditor) {
+            Source::Books => announced,
+            _ => announced.max(uncovered + self.get_unlifted_credit(creditor)),
+        }
     }
 
     /// Ends `hold`, and returns the invoices that it covered with its share of each.
@@ -262,7 +265,11 @@ impl Allocator<'_> {
     }
 
     fn write_hold(&mut self, hold: HoldId, row: Option<HoldRow>) {
-        self.items.changes.write_row(hold.get_key(), row.filter(|row| !row.invoices.is_empty()).map(Row::Hold));
+        let row = row.filter(|row| !row.invoices.is_empty());
+        if row.is_none() && hold.reason == HoldReason::Payment && self.rules >= EntryRules::Version11 {
+            self.delete_deferred_spread(hold);
+        }
+        self.items.changes.write_row(hold.get_key(), row.map(Row::Hold));
     }
 }
 

@@ -13,7 +13,7 @@ mod allocator;
 mod buffer;
 mod corrections;
 mod credits;
-mod entered;
+pub(crate) mod entered;
 mod holds;
 mod limits;
 mod old_notes;

@@ -8,6 +8,9 @@ use super::account::{MAX_POSTED_AGE_DAYS, MAX_TRANSFER_DAYS};
 use super::{Allocator, HoldId, ItemEvent, ItemId, Position, Queue, Row, SavedInvoice, take_amount};
 use crate::{Amount, CreditOrigin, Date, EntryRules, HoldReason, PendingCredit, Side, Source};
 
+/// The rank in [`Queue::Announced`] of the announcements that count against their invoices only once the source is `books`.
+const DEFERRED_RANK: i32 = i32::MAX - 1;
+
 /// An open pending credit or question.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PendingRecord {
@@ -83,18 +86,51 @@ impl Allocator<'_> {
     pub fn spread_announcement(&mut self, hold: HoldId, amount: Amount, invoices: &[ItemId]) {
         let (creditor, mut names) = (hold.get_creditor(), Vec::new());
         let awaits_first_day = self.rules >= EntryRules::Version8 && self.items.get_source(creditor) != Source::Typed;
-        for &id in invoices.iter().filter(|_| invoices.len() > 1) {
+        // Only a posted day ends it, which a typed account need never have.
+        let is_deferred = !awaits_first_day && self.items.get_posted_day(creditor).is_none();
+        let is_spread = invoices.len() > 1 && (!is_deferred || self.rules >= EntryRules::Version11);
+        for &id in invoices.iter().filter(|_| is_spread) {
             let Some(item) = self.find_item(creditor, id) else { continue };
             let rest = amount - item.sum_shares(|other| other == hold);
-            if rest > Amount::ZERO && (awaits_first_day || self.items.get_posted_day(creditor).is_some()) {
-                self.change_named_amount(creditor, Position::from_invoice(id), Some(id), rest);
+            if rest > Amount::ZERO {
+                if !is_deferred {
+                    self.change_named_amount(creditor, Position::from_invoice(id), Some(id), rest);
+                }
                 names.push((Position::from_invoice(id), rest));
             }
         }
         if !names.is_empty() {
-            let position =
-                Position { rank: self.booked_at.get_date().add_days(MAX_TRANSFER_DAYS).0, sequence: hold.sequence };
+            let rank =
+                if is_deferred { DEFERRED_RANK } else { self.booked_at.get_date().add_days(MAX_TRANSFER_DAYS).0 };
+            let position = Position { rank, sequence: hold.sequence };
             self.items.changes.write_row((Queue::Announced(creditor), position), Some(Row::Announced(names)));
+        }
+    }
+
+    /// Deletes what [`Self::spread_announcement`] has deferred of `hold`.
+    pub(super) fn delete_deferred_spread(&mut self, hold: HoldId) {
+        let key = (Queue::Announced(hold.get_creditor()), Position { rank: DEFERRED_RANK, sequence: hold.sequence });
+        if self.find_row(key).is_some() {
+            self.items.changes.write_row(key, None);
+        }
+    }
+
+    /// Counts the deferred announcements to `creditor` against their invoices, because a statement allocates their money as the debtor has.
+    fn apply_deferred_spreads(&mut self, creditor: Side) {
+        let (queue, mut ids) = (Queue::Announced(creditor), None);
+        for (position, row) in self.read_rows(queue, Position { rank: DEFERRED_RANK, sequence: 0 }, usize::MAX) {
+            let hold =
+                HoldId { sequence: position.sequence, issuer: creditor.get_opposite(), reason: HoldReason::Payment };
+            self.delete_deferred_spread(hold);
+            let (Row::Announced(names), Some(hold_row)) = (row, self.read_hold(hold)) else { continue };
+            let ids = ids.get_or_insert_with(|| {
+                BTreeMap::from_iter(self.read_invoices(creditor).iter().map(|item| (item.id.sequence, item.id)))
+            });
+            for &(name, amount) in &names {
+                self.change_named_amount(creditor, name, ids.get(&name.sequence).copied(), amount);
+            }
+            let position = Position { rank: hold_row.date.add_days(MAX_TRANSFER_DAYS).0, ..position };
+            self.items.changes.write_row((queue, position), Some(Row::Announced(names)));
         }
     }
 
@@ -136,6 +172,9 @@ impl Allocator<'_> {
         self.buffer_named_rows(creditor);
         self.review_records(Queue::Pending(creditor), |_| true);
         let (queue, posted_day) = (Queue::Announced(creditor), self.items.get_posted_day(creditor));
+        if self.rules >= EntryRules::Version11 && self.items.get_source(creditor) == Source::Books {
+            self.apply_deferred_spreads(creditor);
+        }
         while let Some((position, Row::Announced(names))) = self.load_row(queue, 0)
             && Some(Date(position.rank)) <= posted_day
         {
@@ -190,8 +229,11 @@ impl Allocator<'_> {
         let Some(account) = account.filter(|_| !self.author.is_scan_quota_used(today)) else { return };
         let is_attested = |day: Date| day.add_days(MAX_POSTED_AGE_DAYS) < date;
         if account.pending_counts[debtor] > 0 {
-            self.end_own_debits(creditor, date.add_days(-MAX_POSTED_AGE_DAYS - 1), |allocator, record| {
-                allocator.rules < EntryRules::Version11 || allocator.take_entered_payments(creditor, &record.credit)
+            self.end_own_debits(creditor, date.add_days(-MAX_POSTED_AGE_DAYS - 1), |allocator, record| match allocator
+                .rules
+            {
+                EntryRules::Version11 => allocator.take_entered_payments(creditor, &record.credit),
+                _ => Some(Amount::ZERO),
             });
         }
         if self.items.excess_holds[creditor].0 > 0 {
@@ -204,14 +246,26 @@ impl Allocator<'_> {
         }
     }
 
-    /// Ends the debtor's own debits on the account of `creditor` whose day is at most `last_day`, if `may_end` agrees.
-    /// Before version 11 the rows of later days count as scanned too.
-    fn end_own_debits(&mut self, creditor: Side, last_day: Date, may_end: impl Fn(&mut Self, &PendingRecord) -> bool) {
+    /// Ends the debtor's own debits on the account of `creditor` whose day is at most `last_day`, if `find_rest` returns
+    /// the amount that stays pending. Before version 11 the rows of later days count as scanned too.
+    fn end_own_debits(
+        &mut self,
+        creditor: Side,
+        last_day: Date,
+        find_rest: impl Fn(&mut Self, &PendingRecord) -> Option<Amount>,
+    ) {
         let end_debit = |allocator: &mut Self, _, row: Row| {
             let record = row.into_pending_record().filter(|record| record.get_issuer() != creditor);
-            record
-                .filter(|record| record.credit.day <= last_day && may_end(allocator, record))
-                .inspect(|record| allocator.end_covered_record(record));
+            let Some(mut record) = record.filter(|record| record.credit.day <= last_day) else { return };
+            let Some(rest) = find_rest(allocator, &record) else { return };
+            let find_id = |(position, _): &(Position, Amount)| allocator.find_named_invoice(creditor, *position);
+            let ids = Vec::from_iter(record.names.iter().map(find_id));
+            allocator.end_covered_record(&record);
+            if rest > Amount::ZERO {
+                record.credit.amount = rest;
+                record.names.iter_mut().for_each(|(_, part)| *part = Amount::ZERO);
+                allocator.insert_record(&record, &ids);
+            }
         };
         if self.rules < EntryRules::Version11 {
             return self.scan_rows(Queue::Pending(creditor), end_debit);

@@ -41,6 +41,9 @@ impl Allocator<'_> {
     /// Makes `day` the posted day of the account of `creditor`, unless that is later, and evaluates the account.
     pub fn post_day(&mut self, creditor: Side, day: Date) {
         self.advance_posted_day(creditor, day);
+        if self.counts_early_payments(creditor) {
+            self.items.get_account_mut(creditor).update_early_share();
+        }
         self.update_invoices(creditor, |_| {});
     }
 

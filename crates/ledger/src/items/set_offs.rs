@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::account::Account;
 use super::{Allocator, Cause, Item, ItemEvent, OpenItems, Position, Queue, Row, RowReader};
-use crate::{Amount, Date, EntryRules, HoldReason, Side, Sides};
+use crate::{Amount, Date, EntryRules, HoldReason, Side, Sides, Source};
 
 /// The most parts in one row of the index. A buffered row is written with each commit of its trustline.
 const MAX_ROW_PARTS: usize = 64;
@@ -83,7 +84,8 @@ impl Allocator<'_> {
             let mut invoices = self.read_invoices(creditor);
             invoices.sort_unstable_by_key(|invoice| invoice.id.get_due_position());
             for invoice in invoices {
-                let amount = take_amount(&mut credit.remainder, get_former_backing(&invoice));
+                let amount =
+                    take_amount(&mut credit.remainder, get_former_backing(&invoice, self.items.find_account(creditor)));
                 self.set_off_item(Some(self.sequence), invoice, amount, &mut parts);
             }
         }
@@ -207,12 +209,19 @@ impl Allocator<'_> {
 
 /// Returns the part of `invoice` that is owed and may have backed a lift, although it is not clearable now: a change of the
 /// source has made it unconfirmed, or it is held by an announcement whose money the source has taken off already.
-fn get_former_backing(invoice: &Item) -> Amount {
+fn get_former_backing(invoice: &Item, account: Option<&Account>) -> Amount {
     let (mut invoice, mut decrease) = (invoice.clone(), invoice.get_limits().unmatched_decrease);
     for share in invoice.shares.iter_mut().filter(|share| share.hold.reason == HoldReason::Payment) {
         share.amount -= take_amount(&mut decrease, share.amount);
     }
-    if invoice.get_unconfirmed_credit() == Amount::ZERO {
+    let limits = invoice.get_limits();
+    let was_confirmed =
+        !limits.is_imported || Some(invoice.issue_date) <= account.and_then(|account| account.required_day);
+    // A statement closes an omitted invoice only up to its posted day, but a later one may be paid too.
+    let is_omitted = !limits.is_stated
+        && account
+            .is_some_and(|account| account.source == Source::Books && account.statements[invoice.creditor].is_some());
+    if invoice.get_unconfirmed_credit() == Amount::ZERO && was_confirmed && !is_omitted {
         invoice.change_limits(|limits| limits.is_unconfirmed = false);
     }
     invoice.sum_parts_from(Cause::OutsideWindow)

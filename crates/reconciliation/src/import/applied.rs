@@ -4,13 +4,17 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use sinbrook_formats::import::ImportItem;
+use sinbrook_formats::import::item::ItemStatus;
+use sinbrook_formats::import::{ImportItem, ItemKind};
 use sinbrook_formats::numbers::{get_number_key, hash_text};
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
 
+use super::Row;
 use super::closed::is_decided;
+use super::credit_parts::sum_credit_parts;
 use super::draft::AccountDraft;
+use super::identity::DocumentMatch;
 use super::lists::AccountRows;
 
 /// What the rows show as paid or credited beyond the trustline, and no credit note has explained yet.
@@ -24,6 +28,12 @@ pub(super) struct Reductions {
     pub has_hidden_reduction: bool,
     /// Whether an open invoice has no row.
     has_unlisted_invoice: Option<bool>,
+    /// The sum of the applied parts of the new credit notes that name no invoice, and are not planned yet.
+    pub unnamed_amount: Amount,
+    /// The reductions that add up to it, by the saved numbers of their invoices.
+    matched_parts: Vec<(String, Amount)>,
+    /// Those that the last credit note has taken.
+    pub taken_parts: Vec<(String, Amount)>,
 }
 
 impl Reductions {
@@ -62,13 +72,35 @@ impl Reductions {
         amount - rest
     }
 
-    /// Uses up `amount` if the reductions of `invoices` cover it, or without `invoices` if one reduction equals it.
-    fn take_matching_amount(&mut self, amount: Amount, invoices: &[String]) -> bool {
-        let mut invoices = BTreeSet::from_iter(invoices.iter().cloned());
-        if invoices.is_empty() {
-            let next = self.ordered_amounts.range((amount, String::new())..).next();
-            invoices.extend(next.filter(|(reduction, _)| *reduction == amount).map(|(_, invoice)| invoice.clone()));
+    /// Moves one reduction of `amount` to `matched_parts`, or all if they add up to it. A sum of only some could be a coincidence.
+    fn match_parts(&mut self, amount: Amount) -> bool {
+        let next = self.ordered_amounts.range((amount, String::new())..).next();
+        let mut parts = Vec::from_iter(next.filter(|(reduction, _)| *reduction == amount).cloned());
+        if parts.is_empty() && Amount::sum_capped(self.amounts.values().copied()) == amount {
+            parts.extend(self.ordered_amounts.iter().cloned());
         }
+        parts.iter().for_each(|(_, invoice)| self.set_amount(invoice, Amount::ZERO));
+        self.matched_parts = parts.into_iter().map(|(part, invoice)| (invoice, part)).collect();
+        !self.matched_parts.is_empty()
+    }
+
+    /// Uses up the `amount` of a credit note if the reductions of `invoices` cover it. Without `invoices`, reductions must
+    /// equal it, alone or together with the other such credit notes.
+    fn take_matching_amount(&mut self, amount: Amount, invoices: &[String]) -> bool {
+        if invoices.is_empty() {
+            let (total, mut rest) = (self.unnamed_amount.max(amount), amount);
+            self.unnamed_amount = total - amount;
+            let is_matched = Amount::sum_capped(self.matched_parts.iter().map(|(_, part)| *part)) >= amount
+                || self.match_parts(amount)
+                || self.match_parts(total);
+            while let Some((invoice, part)) = self.matched_parts.pop_if(|_| is_matched && rest > Amount::ZERO) {
+                self.matched_parts.extend((part > rest).then(|| (invoice.clone(), part - rest)));
+                self.taken_parts.push((invoice, part.min(rest)));
+                rest -= part.min(rest);
+            }
+            return is_matched;
+        }
+        let invoices = BTreeSet::from_iter(invoices);
         let is_covered = Amount::sum_capped(invoices.iter().map(|invoice| self.get_amount(invoice))) >= amount;
         if is_covered {
             invoices.iter().fold(amount, |rest, invoice| rest - self.take_part(invoice, rest));
@@ -82,7 +114,32 @@ pub(super) fn format_pending_number(item: &ImportItem) -> String {
     format!("credit note {}", get_number_key(&item.number))
 }
 
+/// Returns the number of the note that no row has shown the applied part of the credit note `item`, which has `number`.
+fn format_applied_number(number: &str, item: &ImportItem) -> String {
+    format!("applied {} {}", hash_text(number), item.get_total())
+}
+
 impl AccountRows<'_> {
+    /// Returns the sum of the applied parts of the new credit notes among `rows` that name no invoice.
+    pub fn sum_unnamed_credit_notes(&mut self, draft: &mut AccountDraft, rows: &[Row]) -> Amount {
+        let mut amounts = HashMap::new();
+        for item in rows.iter().filter(|row| row.result_index.is_some()).map(|row| row.item) {
+            if item.kind == ItemKind::CreditNote
+                && (item.status == ItemStatus::Open || item.is_paid())
+                && item.list_references().next().is_none()
+                && item.get_total() > item.amount
+                && self.is_after_opening(draft, item)
+                && let Ok(DocumentMatch::New(number)) = self.numbers.identify_item(draft, item)
+                && (draft.find_document(draft.account.side, DocumentKind::Limit, &format_applied_number(&number, item)))
+                    .is_none()
+            {
+                let amount = item.get_total() - item.amount - sum_credit_parts(draft, &number);
+                amounts.insert(number, amount.max(Amount::ZERO));
+            }
+        }
+        Amount::sum_capped(amounts.into_values())
+    }
+
     /// Returns what a typed account books of the applied part of the new credit note `item`, which has `number` and names
     /// `invoices`: all if a row shows it, and else nothing, because the caps of the reduced rows become questions.
     /// `None` means that it may have lowered an invoice without such a cap.
@@ -94,14 +151,16 @@ impl AccountRows<'_> {
         invoices: &[String],
     ) -> Option<Amount> {
         let (amount, side) = (item.get_total() - item.amount, draft.account.side);
-        let number = format!("applied {} {}", hash_text(number), item.get_total());
+        // A killed import may have booked some parts.
+        let booked_amount = if invoices.is_empty() { sum_credit_parts(draft, number) } else { Amount::ZERO };
+        let number = format_applied_number(number, item);
         if amount == Amount::ZERO || draft.find_document(side, DocumentKind::Limit, &number).is_some() {
             return Some(Amount::ZERO);
         }
         if is_decided(draft, &format_pending_number(item)) {
             return None;
         }
-        if self.reductions.take_matching_amount(amount, invoices) {
+        if booked_amount >= amount || self.reductions.take_matching_amount(amount - booked_amount, invoices) {
             return Some(amount);
         }
         let has_unlisted_invoice = *self.reductions.has_unlisted_invoice.get_or_insert_with(|| {

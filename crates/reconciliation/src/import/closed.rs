@@ -56,7 +56,7 @@ fn format_correction_number(item: &ImportItem) -> String {
 #[derive(Default)]
 pub(super) struct BookedCredits {
     /// The sum of those that name each invoice.
-    named_amounts: HashMap<String, Amount>,
+    pub named_amounts: HashMap<String, Amount>,
     /// By sequence number: what no void row has used yet of each credit note that names no invoice.
     unnamed_notes: Vec<(u64, Amount)>,
     /// The invoices that a credit note names.

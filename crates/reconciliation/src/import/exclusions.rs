@@ -1,6 +1,7 @@
 //! Excludes a known invoice each time that a cause appears in the files.
 //!
 //! The log records each start of a cause by an exclusion, and each end by a note. The owner's release stands between the two.
+//! A column's new value does not prove that an exclusion may end. A connector reads the cause itself, so it releases its own.
 
 use std::collections::HashMap;
 
@@ -15,9 +16,12 @@ use super::Row;
 use super::draft::AccountDraft;
 use super::lists::AccountRows;
 use super::saved::SavedDocument;
+use crate::payments::build_note;
 
 pub(super) const START_PREFIX: &str = "exclude ";
 const END_PREFIX: &str = "exclusion ended ";
+/// Starts the note that a connector has shown a cause.
+const TRACKED_PREFIX: &str = "exclusion tracked ";
 /// The causes that a row can have, each with the columns that show it.
 const CAUSE_FIELDS: [(Exclusion, &[Field]); 3] = [
     (Exclusion::Other, &[Field::Status]),
@@ -25,12 +29,17 @@ const CAUSE_FIELDS: [(Exclusion, &[Field]); 3] = [
     (Exclusion::Assigned, &[Field::Status, Field::Payee]),
 ];
 
-/// The numbers of starts and of ends, by the hash of an invoice's number and the cause.
-pub(super) type ExclusionCounts = HashMap<String, [usize; 2]>;
+/// The numbers of starts, of ends and of a connector's notes, by the hash of an invoice's number and the cause.
+pub(super) type ExclusionCounts = HashMap<String, [usize; 3]>;
 
 fn count_exclusions(draft: &AccountDraft) -> ExclusionCounts {
     let mut counts = ExclusionCounts::new();
-    for (index, kind, prefix) in [(0, DocumentKind::Account, START_PREFIX), (1, DocumentKind::Limit, END_PREFIX)] {
+    let notes = [
+        (DocumentKind::Account, START_PREFIX),
+        (DocumentKind::Limit, END_PREFIX),
+        (DocumentKind::Limit, TRACKED_PREFIX),
+    ];
+    for (index, (kind, prefix)) in notes.into_iter().enumerate() {
         for (number, _) in draft.list_prefixed_numbers(draft.account.side, kind, prefix) {
             let key = Vec::from_iter(number[prefix.len()..].split(' ').take(2)).join(" ");
             counts.entry(key).or_default()[index] += 1;
@@ -62,6 +71,45 @@ impl AccountRows<'_> {
         Some(format!("{reason}, so it is neither set off nor paid by a run until complete payables show otherwise"))
     }
 
+    /// Records the causes of `row`, whose invoice has `number`, if it comes from a connector.
+    pub fn track_exclusions(&self, draft: &mut AccountDraft, row: &Row, number: &str) {
+        if self.side == FileSide::Receivables && row.is_from_connector() {
+            for (cause, _) in self.list_exclusions(draft, row.item) {
+                draft.require_document(build_note(format!("{TRACKED_PREFIX}{} {cause:?}", hash_text(number))));
+            }
+        }
+    }
+
+    /// Returns the release of `saved` if a connector has excluded it, and its `row` has no cause any longer. It waits until
+    /// the log has what the row shows as paid, because a booked payment order ends its cause too.
+    pub fn plan_release(&mut self, draft: &mut AccountDraft, row: &Row, saved: &SavedDocument) -> Option<Document> {
+        let counts = self.exclusion_counts.as_ref().filter(|_| row.is_from_connector())?;
+        let (side, hash) = (draft.account.side, hash_text(&saved.number));
+        let get_counts = |cause: Exclusion| counts.get(&format!("{hash} {cause:?}")).copied().unwrap_or_default();
+        let counts = CAUSE_FIELDS.map(|(cause, _)| (cause, get_counts(cause)));
+        let is_tracked =
+            |cause| counts.iter().any(|(other, [.., tracked_count])| *other == cause && *tracked_count > 0);
+        let has_ended = counts.iter().all(|(cause, [issued_count, end_count, _])| {
+            issued_count + usize::from(saved.exclusion == Some(*cause)) <= *end_count
+        });
+        let end_count: usize = counts.iter().map(|(_, [_, end_count, _])| end_count).sum();
+        let invoice = draft.find_open_invoice(side, &saved.number).filter(|_| has_ended && end_count > 0)?;
+        invoice.get_limits().exclusion.filter(|cause| is_tracked(*cause))?;
+        // The owner's exclusions have a time and an index in their numbers.
+        let numbers = draft.list_prefixed_numbers(side, DocumentKind::Account, START_PREFIX).into_iter();
+        let records = numbers.rev().filter(|(number, _)| number.contains('#'));
+        let mut records = records.filter_map(|(number, _)| draft.find_document(side, DocumentKind::Account, &number));
+        let owner_exclusion = records.find_map(|record| match record.document.body {
+            DocumentBody::Exclude { invoice, exclusion } if invoice == saved.number => Some(exclusion),
+            _ => None,
+        });
+        let [booked_amount, set_off_amount] = self.get_set_offs(draft, saved);
+        let is_current = row.item.amount >= invoice.remainder + set_off_amount - booked_amount;
+        let is_free = owner_exclusion.flatten().is_none() && self.list_exclusions(draft, row.item).is_empty();
+        let body = DocumentBody::Exclude { invoice: saved.number.clone(), exclusion: None };
+        (is_current && is_free).then(|| Document { number: format!("exclusion released {hash} {end_count}"), body })
+    }
+
     /// Records which causes `row` starts or ends for its invoice `saved`. Returns a message if one starts.
     pub fn plan_exclusion(&mut self, draft: &mut AccountDraft, row: &Row, saved: &SavedDocument) -> Option<String> {
         if self.side == FileSide::Payables || matches!(row.item.status, ItemStatus::Closed(..)) {
@@ -80,10 +128,10 @@ impl AccountRows<'_> {
         let (hash, mut new_reason) = (hash_text(&saved.number), None);
         for (cause, fields) in CAUSE_FIELDS {
             let key = format!("{hash} {cause:?}");
-            let [issued_count, end_count] = counts.get(&key).copied().unwrap_or_default();
+            let [issued_count, end_count, tracked_count] = counts.get(&key).copied().unwrap_or_default();
             let start_count = issued_count + usize::from(posted_cause == Some(cause));
             let reason = causes.iter().find(|(other, _)| *other == cause).map(|(_, reason)| reason);
-            let has_column = || row.has_column(fields);
+            let has_column = || row.has_column(fields) || (tracked_count > 0 && row.is_from_connector());
             // A release does not outlast its invoice, which a later export may reopen.
             let is_forgotten = self.source == Source::Books && !is_open && old_exclusion.is_none();
             if start_count > end_count {

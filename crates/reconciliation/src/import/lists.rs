@@ -24,8 +24,9 @@ use super::moved::MovedInvoices;
 use super::opening::Opening;
 use super::report::{ImportPlan, RowEffect, RowResult, SkipReason};
 use super::saved::SavedDocument;
+use super::surplus::Surplus;
 use super::{Planner, Row, convert_result};
-use crate::payments::CAP_PREFIX;
+use crate::payments::{CAP_PREFIX, build_net_note};
 
 const MANUAL_REMEDY: &str = "issue it by hand if it lowers the debt";
 /// Two credit notes of one number and total are one if their dates differ by at most this many days.
@@ -38,6 +39,8 @@ pub(super) struct AccountRows<'a> {
     creditor: Side,
     /// The source of this firm's receivables on the trustline.
     pub source: Source,
+    /// All that the files have for the account.
+    pub rows: &'a [Row<'a>],
     pub numbers: NumberIndex<'a>,
     moved_invoices: &'a MovedInvoices,
     /// The saved numbers of the invoices that have a row.
@@ -51,6 +54,7 @@ pub(super) struct AccountRows<'a> {
     receipt_counts: HashMap<String, usize>,
     pub exclusion_counts: Option<ExclusionCounts>,
     pub booked_credits: Option<BookedCredits>,
+    pub surplus: Option<Surplus>,
     /// Present for the receivables of a typed account.
     pub opening: Option<Opening>,
     pub reductions: Reductions,
@@ -104,6 +108,7 @@ impl<'a> AccountRows<'a> {
             side,
             creditor,
             source,
+            rows,
             numbers,
             moved_invoices,
             listed_numbers,
@@ -112,6 +117,7 @@ impl<'a> AccountRows<'a> {
             receipt_counts,
             exclusion_counts,
             booked_credits,
+            surplus: None,
             opening,
             reductions,
             referenced_keys: HashSet::new(),
@@ -156,6 +162,7 @@ impl<'a> AccountRows<'a> {
         let guard_number = self.plan_credit_guard(draft, &rows);
         if (self.source, self.side) == (Source::Typed, FileSide::Receivables) && !rows.is_empty() {
             self.opening = self.planner.find_opening(draft, &rows);
+            self.reductions.unnamed_amount = self.sum_unnamed_credit_notes(draft, &rows);
         }
         for row in &rows {
             let progress = draft.get_progress();
@@ -225,7 +232,7 @@ impl<'a> AccountRows<'a> {
         match &item.status {
             ItemStatus::Closed(closure, reason) if has_booked_money.is_none() => {
                 self.add_closed_row(draft, row, *closure, reason);
-                RowError::new("unclear", self.describe_unknown_payment()).into()
+                RowError::new("unclear", self.describe_unknown_payment(item)).into()
             }
             ItemStatus::Closed(closure, reason) if has_booked_money == Some(false) => {
                 if *closure == Closure::Void && item.get_total() > Amount::ZERO {
@@ -240,17 +247,15 @@ impl<'a> AccountRows<'a> {
             ItemStatus::Unclear(cause) => RowError::new("unclear", cause).into(),
             _ if is_covered => SkipReason::Covered.into(),
             _ if let Some(error) = self.moved_invoices.find_error(row) => error.into(),
-            _ if self.source == Source::Bank
-                && item.has_open_amount
-                && item.total.is_none()
-                && item.issue_date < Some(self.planner.today)
-                && self.is_after_opening(draft, item) =>
-            {
-                let message = "it has no total, and the bank statements book again what its open amount lacks; export \
-                               the totals, or map its column to total if no part is paid";
+            _ if self.lacks_total(item) && self.may_be_partly_paid(draft, item) => {
+                let message = "it has no total, and its open amount may lack a booked payment that no invoice explains; \
+                               export the totals, or map its column to total if no part is paid";
                 RowError::new("unclear", message).into()
             }
             _ => {
+                if self.lacks_total(item) {
+                    draft.require_document(build_net_note(&number, item.amount, self.planner.today));
+                }
                 let result = self.post_invoice(draft, item, number.clone(), false);
                 self.listed_numbers.insert(number.clone());
                 RowResult { saved_number: Some(number.into()), ..result }
@@ -633,6 +638,8 @@ impl<'a> AccountRows<'a> {
             Source::Typed => self.find_applied_amount(draft, item, &number, invoices),
             _ => Some(self.reductions.take_amount(applied_amount)),
         };
+        let mut parts = std::mem::take(&mut self.reductions.taken_parts);
+        parts.extend(invoices.iter().map(|number| (number.clone(), Amount::MAX)));
         let Some(shown_amount) = shown_amount else {
             let cause =
                 format!("no row shows whether its used {applied_amount} have lowered an invoice or are refunded");
@@ -654,7 +661,7 @@ impl<'a> AccountRows<'a> {
         if let Some(cause) = refund_cause.or(missing_cause).or(void_cause) {
             return RowError::new("unclear", format!("{cause}; {MANUAL_REMEDY}")).into();
         }
-        let result = add_credit_note(draft, &number, amount, item.issue_date.map(to_protocol_date), invoices);
+        let result = add_credit_note(draft, &number, amount, item.issue_date.map(to_protocol_date), &parts);
         self.numbers.add_number(ItemKind::CreditNote, &number);
         RowResult { saved_number: Some(number.into()), ..convert_result(result) }
     }

@@ -23,6 +23,7 @@ mod options;
 mod report;
 mod saved;
 mod statement;
+mod surplus;
 #[cfg(test)]
 mod tests;
 
@@ -64,6 +65,11 @@ struct Row<'a> {
 impl Row<'_> {
     fn is_e_invoice(&self) -> bool {
         self.file.is_e_invoice()
+    }
+
+    /// Returns whether a connector has read it from the records of the books, and not from a file.
+    fn is_from_connector(&self) -> bool {
+        self.file.column_layout.columns.is_empty() && !self.is_e_invoice()
     }
 
     /// Returns whether its file has a column for one of `fields`.

@@ -5,16 +5,19 @@ use jiff::civil::Date;
 use sinbrook_formats::calendar::to_civil_date;
 use sinbrook_formats::import::{FileSide, ImportItem, ItemKind};
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, Source};
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, Exclusion, Source};
 
 use super::draft::AccountDraft;
 use super::lists::AccountRows;
 use super::{Planner, Row};
+use crate::payments::build_skipped_note;
 
 /// Starts the number of the note that has the days of an [`Opening`].
 const OPENING_PREFIX: &str = "opening ";
 /// The terms of an invoice without a due date.
 const DEFAULT_TERM_DAYS: i32 = 30;
+/// A paid invoice that was due longer before the first bank day counts as paid by then.
+const MAX_OVERDUE_DAYS: i32 = 60;
 
 /// The end of a typed account's history. The invoices that were closed by then and their credits are not in its balance.
 /// Release 0.5.0 skipped all closed rows and wrote no note, so its history ends at the first import after the upgrade.
@@ -79,15 +82,32 @@ impl AccountRows<'_> {
         }
     }
 
-    /// Returns why [`Self::has_booked_money`] is undecided, and what decides it.
-    pub fn describe_unknown_payment(&self) -> &'static str {
-        if self.source == Source::Bank {
-            "it may have been paid before the first bank day; export the paid dates, or import the bank statements and \
-             then this file again, or issue it by hand if the statements have its payment"
-        } else {
-            "it may have been paid before the first import; issue it by hand if you record its payment, and then attest a \
-             day with the option posted-through"
+    /// Returns why [`Self::has_booked_money`] is undecided about `item`, and what decides it.
+    pub fn describe_unknown_payment(&self, item: &ImportItem) -> &'static str {
+        match self.source {
+            Source::Bank if self.may_lack_payment(item) => {
+                "an earlier invoice may have its prepaid amount; import the bank statements and then this file again, or \
+                 issue it by hand if the statements have a payment of its own"
+            }
+            Source::Bank => {
+                "it may have been paid before the first bank day; export the paid dates, or import the bank statements \
+                 and then this file again, or issue it by hand if the statements have its payment"
+            }
+            _ if self.may_lack_payment(item) => {
+                "it is prepaid or collected, and no recorded payment has its amount; issue it by hand if you record one"
+            }
+            _ => {
+                "it may have been paid before the first import; issue it by hand if you record its payment, and then \
+                 attest a day with the option posted-through"
+            }
         }
+    }
+
+    /// Returns whether the source may never book a payment of the paid invoice `item`: that may be the payment of a deposit
+    /// invoice, or one by card that nobody types.
+    pub fn may_lack_payment(&self, item: &ImportItem) -> bool {
+        let is_collected = item.exclusion.as_ref().is_some_and(|exclusion| exclusion.cause == Exclusion::Collected);
+        item.is_paid() && (item.may_overlap || (is_collected && self.source == Source::Typed))
     }
 
     /// Returns whether the source books the money that has closed the new invoice `item`, so that the trustline needs
@@ -97,6 +117,15 @@ impl AccountRows<'_> {
         if self.side == FileSide::Payables || !item.is_paid() || total <= Amount::ZERO {
             return Some(false);
         }
+        match self.is_paid_after_opening(draft, item) {
+            Some(true) if self.may_lack_payment(item) => self.has_own_payment(draft, item, total),
+            None if self.source == Source::Bank => self.has_later_payment(draft, item, total),
+            decision => decision,
+        }
+    }
+
+    /// Returns whether the dates show that the paid invoice `item` was open at the opening.
+    fn is_paid_after_opening(&mut self, draft: &mut AccountDraft, item: &ImportItem) -> Option<bool> {
         let (side, first_date) = (draft.account.side, item.issue_date.max(item.paid_date));
         let summary = draft.state.get_account(side);
         if let Some(Opening { listed_day, last_day, .. }) = self.save_opening(draft) {
@@ -108,20 +137,60 @@ impl AccountRows<'_> {
         };
         // An opening export has shown whether an earlier invoice was open.
         let is_exported = item.issue_date <= summary.statements[side].map(|last| to_civil_date(last.posted_through));
-        if item.issue_date >= Some(bank_from) || is_exported || item.paid_date.is_some() {
-            return Some(item.issue_date >= Some(bank_from) || (!is_exported && first_date >= Some(bank_from)));
+        (item.issue_date >= Some(bank_from) || is_exported || item.paid_date.is_some())
+            .then_some(item.issue_date >= Some(bank_from) || (!is_exported && first_date >= Some(bank_from)))
+    }
+
+    /// Returns whether the source has a payment of `total` for `item`, which [may lack one](Self::may_lack_payment).
+    fn has_own_payment(&mut self, draft: &mut AccountDraft, item: &ImportItem, total: Amount) -> Option<bool> {
+        let (side, surplus) = (draft.account.side, self.load_surplus(draft));
+        if surplus.take_credit(total) {
+            return Some(true);
         }
+        let (surplus_amount, has_unlisted_total) = (surplus.min_total, surplus.unlisted_totals.contains(&total));
+        let summary = draft.state.get_account(side);
+        if self.source == Source::Bank && summary.posted_through.map(to_civil_date) < item.issue_date {
+            let has_deposit_invoice = item.list_references().next().is_some() || has_unlisted_total;
+            return (!has_deposit_invoice).then_some(true);
+        }
+        (surplus_amount + summary.pending_amount < total).then_some(false)
+    }
+
+    /// Returns whether the bank statements have the payment of `total` for `item`, which precedes them and has no paid date.
+    fn has_later_payment(&mut self, draft: &mut AccountDraft, item: &ImportItem, total: Amount) -> Option<bool> {
         // It was probably paid by its due date, so the statements up to that day have its money if any has.
         let due_date = item.due_date.or(item.issue_date.map(|date| date.saturating_add(DEFAULT_TERM_DAYS.days())));
-        if due_date < Some(bank_from) {
+        let (bank_from, summary) = (self.planner.context.firm.bank_from, draft.state.get_account(draft.account.side));
+        if due_date.map(|date| date.saturating_add(MAX_OVERDUE_DAYS.days())) < bank_from {
             return Some(false);
+        }
+        if due_date < bank_from {
+            // A later statement asks about a credit that names it.
+            build_skipped_note(&item.number).into_iter().for_each(|note| draft.require_document(note));
+            return (!self.load_surplus(draft).has_credit(total)).then_some(false);
         }
         let awaits_statement =
             summary.posted_through.map(to_civil_date) < due_date.min(self.planner.today.yesterday().ok());
-        let amounts = &self.load_credits(draft).unnamed_amounts;
-        if amounts.contains(&total) {
+        let surplus = self.load_surplus(draft);
+        if surplus.take_credit(total) {
             return Some(true);
         }
-        (!awaits_statement && Amount::sum_capped(amounts.iter().copied()) < total).then_some(false)
+        (!awaits_statement && surplus.max_total < total).then_some(false)
+    }
+
+    /// Returns whether the bank statements may book money that the open amount of the new invoice `item` lacks already.
+    pub fn lacks_total(&self, item: &ImportItem) -> bool {
+        self.source == Source::Bank
+            && item.has_open_amount
+            && item.total.is_none()
+            && item.issue_date < Some(self.planner.today)
+            && self.planner.context.firm.bank_from.is_some_and(|day| item.issue_date >= Some(day))
+    }
+
+    /// Returns whether booked money that no invoice explains may have paid a part of the new invoice `item`.
+    pub fn may_be_partly_paid(&mut self, draft: &mut AccountDraft, item: &ImportItem) -> bool {
+        let summary = draft.state.get_account(draft.account.side);
+        (summary.credit > Amount::ZERO || item.issue_date <= summary.posted_through.map(to_civil_date))
+            && self.load_surplus(draft).min_total > Amount::ZERO
     }
 }

@@ -31,6 +31,8 @@ struct StatedItems<'a> {
     unpayable_numbers: HashSet<String>,
     /// The rows with a cause of exclusion whose invoices are closed until the statement.
     reopened_rows: Vec<(Row<'a>, SavedDocument)>,
+    /// The releases of exclusions, which follow the statement.
+    releases: Vec<sinbrook_protocol::ledger::Document>,
     /// The credit notes so far, which a second file may repeat.
     credit_notes: HashSet<(String, Option<jiff::civil::Date>, Amount)>,
 }
@@ -126,11 +128,14 @@ impl Planner<'_> {
         plan.summary.concerns.extend(check_booked_set_offs(draft, &items, header));
         let stated_amount = Amount::sum_capped(items.invoices.values().map(|(open, _)| *open)) - header.credit;
         let old_balance = draft.get_balance();
-        let reopened_rows = std::mem::take(&mut items.reopened_rows);
+        let (reopened_rows, releases) = (std::mem::take(&mut items.reopened_rows), std::mem::take(&mut items.releases));
         // Payables only restrict set-offs, and receivables confirm what a rejected document should have restricted.
         if draft.rejections.is_empty() || side == FileSide::Payables {
             let result = self.add_statement(draft, header, items);
             draft.rejections.extend(result.err());
+        }
+        if draft.rejections.is_empty() {
+            releases.into_iter().for_each(|release| draft.require_document(release));
         }
         // An increase waits for a later export, so nothing of these invoices is clearable before their exclusions.
         for (row, saved) in reopened_rows {
@@ -250,6 +255,7 @@ impl AccountRows<'_> {
                 let cause = self.find_unpayable_cause(draft, item);
                 items.unpayable_numbers.extend(cause.as_ref().map(|_| saved.number.clone()));
                 let message = cause.or_else(|| self.plan_exclusion(draft, row, &saved));
+                items.releases.extend(self.plan_release(draft, row, &saved));
                 let has_cause = self.side == FileSide::Receivables && !self.list_exclusions(draft, item).is_empty();
                 if has_cause && draft.find_open_invoice(draft.account.side, &saved.number).is_none() {
                     items.reopened_rows.push((*row, saved.clone()));
@@ -270,6 +276,7 @@ impl AccountRows<'_> {
                 (number.clone(), None, self.post_invoice(draft, item, number, true))
             }
         };
+        self.track_exclusions(draft, row, &number);
         let (open, _) = items.invoices.entry(number.clone()).or_insert((item.amount, saved));
         if *open != item.amount {
             return Err(create_row_error(

@@ -11,7 +11,7 @@ use sinbrook_protocol::ledger::{
 use sinbrook_protocol::{Amount, Date};
 
 use super::announcements::{ReportedPayment, find_quoted_reference};
-use super::statement::MAX_TRANSFER_DAYS;
+use super::statement::{EXCESS_CAUSE, MAX_TRANSFER_DAYS};
 use super::{Account, OmissionCause};
 
 /// A report this many days older than the open ones may still be the money of a later payment.
@@ -29,6 +29,11 @@ struct Booking {
 /// Returns the day on which the bank has made the transfer of `credit`.
 fn get_transfer_day(credit: &PendingCredit) -> Date {
     if credit.origin == CreditOrigin::OwnDebit { credit.day.add_days(-MAX_TRANSFER_DAYS) } else { credit.day }
+}
+
+/// Returns whether `credit` is the part of an own debit that exceeds its announcement.
+fn is_excess(credit: &PendingCredit) -> bool {
+    credit.text.as_ref().is_some_and(|text| text.starts_with(EXCESS_CAUSE))
 }
 
 /// Returns the date of `record`, else its booking date.
@@ -50,7 +55,7 @@ impl Account<'_> {
                 // The import records no debit that is the money of its announcement, unless a charge is added.
                 let is_its_money = |hold: &Document| {
                     let named = hold.get_named_invoices();
-                    (issuer == creditor || Some(credit.amount) > hold.get_amount())
+                    (issuer == creditor || (Some(credit.amount) > hold.get_amount() && !is_excess(credit)))
                         && (named.is_empty()
                             || Some(credit.amount) == hold.get_amount()
                             || credit.invoices.iter().all(|number| named.contains(number)))
@@ -128,6 +133,7 @@ impl Account<'_> {
             by_amount.entry(credit.amount).or_default().extend((issuer == self.view.side).then_some(index));
         }
         let payments = self.list_recent_records(self.view.side.get_opposite(), DocumentKind::Payment, first_day);
+        let mut confirmed = BTreeSet::new();
         for record in payments.iter().rev() {
             let (payment, date) = (&record.document, get_record_date(record));
             let (announcement, total) = (payment.get_announcement(), payment.get_amount().unwrap_or_default());
@@ -138,6 +144,8 @@ impl Account<'_> {
             let related = names.filter_map(|name| by_name.get(&DocumentKind::Invoice.get_identity(name).to_string()));
             let related = BTreeSet::from_iter(related.flatten());
             let candidates = BTreeSet::from_iter(by_amount.get(&total).into_iter().flatten().chain(related.clone()));
+            let confirmed_hold =
+                hold.as_ref().filter(|hold| issuer == self.view.side && confirmed.insert(hold.number.clone()));
             let mut rest = total;
             for index in candidates {
                 let ((number, credit), is_related) = (&reports[*index], related.contains(index));
@@ -145,7 +153,14 @@ impl Account<'_> {
                     continue;
                 }
                 let booking: &mut Booking = bookings.entry(number.clone()).or_default();
-                let is_equal = credit.amount == total && rest == total && booking.named_amount == Amount::ZERO;
+                // The import reports no debit for the money of an announcement, so its first payment does not book this one.
+                let announced_amount = confirmed_hold
+                    .filter(|hold| find_quoted_reference(number, credit).as_ref() == Some(&hold.number))
+                    .and_then(Document::get_amount)
+                    .filter(|amount| credit.amount <= *amount || is_excess(credit));
+                let is_equal = credit.amount + announced_amount.unwrap_or_default() == total
+                    && rest == total
+                    && booking.named_amount == Amount::ZERO;
                 // The creditor decides which of its own reports it has booked.
                 let is_exact = is_equal
                     && issuer == self.view.side

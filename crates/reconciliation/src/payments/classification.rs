@@ -13,6 +13,7 @@ use sinbrook_protocol::ledger::{
 use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 use sinbrook_reports::ReportError;
 
+use super::notes::{format_debit_note, is_same_debit};
 use super::statement::MAX_TRANSFER_DAYS;
 use super::{Account, AccountView, LogReader};
 
@@ -20,6 +21,7 @@ use super::{Account, AccountView, LogReader};
 pub(super) const FOREIGN_CAUSE: &str = "it is in another currency";
 /// Starts the cause of a doubt about a row that is listed on several trustlines.
 pub(super) const SHARED_CAUSE: &str = "it may pay the invoices of several firms";
+const SKIPPED_CAUSE: &str = "it names an invoice that was skipped as paid; dismiss what it pays of that";
 
 /// A bank returns a transfer or a cheque within this many days.
 const MAX_RETURN_DAYS: i32 = 30;
@@ -51,6 +53,24 @@ pub(super) struct Part {
     pub announcement: Option<String>,
     /// The other party is the peer, which may therefore read the text.
     pub is_from_peer: bool,
+    /// It is the part of an own debit that exceeds its announcement.
+    pub is_excess: bool,
+}
+
+/// The debits of one import that are the money of announcements. Each map has the trustline and the announcement as its key.
+#[derive(Default)]
+pub(super) struct AnnouncedDebits {
+    format_hash: u32,
+    /// Those of the current file.
+    file_keys: BTreeSet<(LinkId, String)>,
+    /// The numbers of the notes that the logs lack.
+    pub notes: BTreeMap<(LinkId, String), String>,
+}
+
+impl AnnouncedDebits {
+    pub fn start_file(&mut self, format_hash: u32) {
+        (self.format_hash, self.file_keys) = (format_hash, BTreeSet::new());
+    }
 }
 
 /// Why a transaction has no part.
@@ -66,10 +86,15 @@ struct Announcement {
     invoices: Vec<String>,
     /// The last day on which its transfer can have been made, unless it is still open.
     last_day: Option<Date>,
+    /// The number of the note about its debit.
+    debit_note: Option<String>,
 }
 
 /// How this firm trades with a peer.
 struct Relation {
+    id: TrustlineId,
+    /// The paid invoices that an import has skipped, although the statements may have their payments.
+    skipped_invoices: BTreeSet<String>,
     is_customer: bool,
     is_supplier: bool,
     /// The sum of the open invoices of this firm.
@@ -119,6 +144,8 @@ impl<'a> Classifier<'a> {
                 ];
                 aliases.into_iter().flatten().for_each(|name| payers.add_alias(view.link, name));
                 Relation {
+                    id: view.id,
+                    skipped_invoices: add_skipped_invoices(account, &mut numbers),
                     is_renamed: former_name.is_some(),
                     announcements: add_documents(account, &mut numbers),
                     is_customer: account.is_customer(),
@@ -142,7 +169,8 @@ impl<'a> Classifier<'a> {
         transactions: impl Iterator<Item = &'t BankTransaction> + Clone,
     ) -> Result<(), ReportError> {
         let returns = transactions.clone().filter(|row| row.is_reversal && row.amount < Amount::ZERO);
-        let returns = Vec::from_iter(returns.filter(|row| self.classify(row, &mut BTreeSet::new()).is_err()));
+        let returns =
+            Vec::from_iter(returns.filter(|row| self.classify(row, &mut AnnouncedDebits::default()).is_err()));
         let Some(first_day) = returns.iter().map(|row| to_protocol_date(row.booking_date)).min() else { return Ok(()) };
         let mut links = BTreeMap::from_iter(returns.iter().map(|row| (-row.amount, BTreeSet::new())));
         for row in transactions {
@@ -169,11 +197,11 @@ impl<'a> Classifier<'a> {
         self.payers.find_payer(&transaction).get_link().is_some()
     }
 
-    /// Returns the parts of `transaction`, or why it has none. `debited` has the announcements whose debits its file has shown.
+    /// Returns the parts of `transaction`, or why it has none. `debited` has the earlier rows of its import.
     pub fn classify(
         &self,
         transaction: &BankTransaction,
-        debited: &mut BTreeSet<(LinkId, String)>,
+        debited: &mut AnnouncedDebits,
     ) -> Result<Vec<Part>, Unassigned> {
         if transaction.amount <= Amount::ZERO {
             return self.classify_debit(transaction, debited);
@@ -259,12 +287,15 @@ impl<'a> Classifier<'a> {
                 && (documents.clone().next().is_none()
                     || transaction.is_refund()
                     || (documents.all(|document| !document.is_open) && names_bill()));
+            let skipped_invoices = &self.relations[&part.link].skipped_invoices;
+            let names_skipped = part.invoices.extract_if(.., |number| skipped_invoices.contains(number)).count() > 0;
             let doubt = self.describe_currency(transaction).or_else(|| {
                 Some(match (is_shared, &transaction.ambiguity) {
                     (true, Some(ambiguity)) => format!("{SHARED_CAUSE}, and {ambiguity}"),
                     (true, None) => SHARED_CAUSE.into(),
                     (_, Some(ambiguity)) => ambiguity.clone(),
                     _ if !part.is_from_peer => "its payer may be another firm".into(),
+                    _ if names_skipped => SKIPPED_CAUSE.into(),
                     _ if may_be_refund => "it pays no invoice for certain, and may be a supplier's refund".into(),
                     _ => return None,
                 })
@@ -277,7 +308,7 @@ impl<'a> Classifier<'a> {
     fn classify_debit(
         &self,
         transaction: &BankTransaction,
-        debited: &mut BTreeSet<(LinkId, String)>,
+        debited: &mut AnnouncedDebits,
     ) -> Result<Vec<Part>, Unassigned> {
         let (party, _) = self.find_party(transaction, [NumberKind::OwnAnnouncement, NumberKind::Payable]);
         let find_invoices = |kind| {
@@ -326,16 +357,15 @@ impl<'a> Classifier<'a> {
                 self.may_be_announced(transaction, item, if may_be_late { MAX_TRANSFER_DAYS } else { 0 })
             });
             let covered = self.take_announcements(transaction, &mut quoted, debited);
-            // Only the excess of a run's debit counts. `cap.rs` would deduct the announcement again from an excess that
-            // reaches its amount, so such a debit is reported in full.
+            // Only the excess of a run's debit counts.
             let announced_amount = match quoted[..] {
                 [run]
                     if covered.is_empty()
                         && has_run_text(run)
                         && payee.get_link() == Some(run.link)
-                        && (Amount(1)..run.amount).contains(&(-transaction.amount - run.amount)) =>
+                        && -transaction.amount > run.amount =>
                 {
-                    debited.insert((run.link, run.number.clone()));
+                    self.record_debit(transaction, run, debited);
                     run.amount
                 }
                 _ => Amount::ZERO,
@@ -364,7 +394,9 @@ impl<'a> Classifier<'a> {
                 }
             };
             let debits = self.split_transaction(transaction, payee, &payables, Role::OwnDebit).into_iter();
-            parts.extend(debits.filter(may_pay).map(|part| Part { amount: part.amount - announced_amount, ..part }));
+            let is_excess = announced_amount > Amount::ZERO;
+            let deduct_announcement = |part: Part| Part { amount: part.amount - announced_amount, is_excess, ..part };
+            parts.extend(debits.filter(may_pay).map(deduct_announcement));
         }
         if parts.is_empty() && transaction.is_reversal && party.links.is_empty() {
             // These peers know the amount, since each has paid it.
@@ -398,10 +430,13 @@ impl<'a> Classifier<'a> {
         &self,
         transaction: &BankTransaction,
         quoted: &mut Vec<&'n KnownNumber>,
-        debited: &mut BTreeSet<(LinkId, String)>,
+        debited: &mut AnnouncedDebits,
     ) -> Vec<&'n KnownNumber> {
-        let get_key = |document: &&KnownNumber| (document.link, document.number.clone());
-        quoted.retain(|item| !debited.contains(&get_key(item)));
+        quoted.retain(|item| {
+            let (key, note) = ((item.link, item.number.clone()), self.format_note(transaction, item, debited));
+            let earlier = self.get_announcement(item).debit_note.as_ref().or(debited.notes.get(&key));
+            !debited.file_keys.contains(&key) && earlier.is_none_or(|earlier| is_same_debit([earlier, &note]))
+        });
         let (amount, total) = (-transaction.amount, Amount::sum_capped(quoted.iter().map(|item| item.amount)));
         let has_all = total == amount
             || (transaction.is_batch && total < amount)
@@ -412,8 +447,27 @@ impl<'a> Classifier<'a> {
                 None if has_all => std::mem::take(quoted),
                 None => Vec::new(),
             };
-        debited.extend(covered.iter().map(get_key));
+        covered.iter().for_each(|item| self.record_debit(transaction, item, debited));
         covered
+    }
+
+    fn format_note(
+        &self,
+        transaction: &BankTransaction,
+        announcement: &KnownNumber,
+        debited: &AnnouncedDebits,
+    ) -> String {
+        format_debit_note(self.relations[&announcement.link].id, &announcement.number, transaction, debited.format_hash)
+    }
+
+    /// Adds to `debited` that `transaction` is the money of `announcement`.
+    fn record_debit(&self, transaction: &BankTransaction, announcement: &KnownNumber, debited: &mut AnnouncedDebits) {
+        let key = (announcement.link, announcement.number.clone());
+        if self.get_announcement(announcement).debit_note.is_none() {
+            let note = self.format_note(transaction, announcement, debited);
+            debited.notes.entry(key.clone()).or_insert(note);
+        }
+        debited.file_keys.insert(key);
     }
 
     /// Returns one part with `role` for each trustline of `party` and of the documents `named`.
@@ -468,6 +522,7 @@ impl<'a> Classifier<'a> {
                 invoices: invoices.filter(|number| numbers.insert(*number)).cloned().collect(),
                 announcement: open_announcements.map(|announcement| announcement.number.clone()).next(),
                 is_from_peer,
+                is_excess: false,
             }
         };
         links.iter().copied().map(build_part).collect()
@@ -498,6 +553,18 @@ fn find_last_day(account: &Account, issuer: Side, announced_day: Date, ended_day
     };
     // A bank's day may be ahead of the UTC day.
     ended_day.or(posted_day).unwrap_or(due_day).max(announced_day).add_days(1)
+}
+
+/// Adds the skipped invoices of `account` that the transactions may name to `index`, and returns their numbers.
+fn add_skipped_invoices(account: &mut Account, index: &mut NumberIndex) -> BTreeSet<String> {
+    let (mut numbers, link, kind) = (account.list_skipped_invoices(), account.view.link, NumberKind::Receivable);
+    numbers.retain(|number| {
+        index.may_be_named(number) && account.find_own_document(DocumentKind::Invoice, number).is_none()
+    });
+    for number in numbers.iter().cloned() {
+        index.add_document(KnownNumber { link, kind, number, amount: Amount::MAX, is_open: false });
+    }
+    numbers
 }
 
 /// Adds the invoices and announcements of `account` to `index`, and returns the latter.
@@ -539,7 +606,9 @@ fn add_documents(account: &mut Account, index: &mut NumberIndex) -> Announcement
                     let last_day = entry
                         .filter(|_| account.state.get_hold_amount(issuer, &key.number, account.log) == Amount::ZERO)
                         .map(|(_, day)| find_last_day(account, issuer, day, ended_day));
-                    announcements.insert((kind, key.number), Announcement { invoices: invoices.clone(), last_day });
+                    let debit_note = (issuer == side).then(|| account.find_debit_note(&key.number)).flatten();
+                    let announcement = Announcement { invoices: invoices.clone(), last_day, debit_note };
+                    announcements.insert((kind, key.number), announcement);
                     last_day.is_none()
                 }
                 DocumentBody::Hold { .. } => continue,

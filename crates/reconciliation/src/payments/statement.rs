@@ -17,8 +17,9 @@ use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 use utoipa::ToSchema;
 
 use super::attestation::{UNENTERED_CAUSE, build_question};
-use super::classification::{Classifier, Part, Role, Unassigned};
+use super::classification::{AnnouncedDebits, Classifier, Part, Role, Unassigned};
 use super::entered::EnteredCredits;
+use super::notes::{NetInvoices, build_note};
 use super::numbers::{
     CREDIT_LABEL, OWN_DEBIT_LABEL, RETURN_LABEL, Similarity, compare_accounts, format_account_suffix, format_number,
     format_prefix, get_transfer_id, list_row_keys, split_number,
@@ -40,6 +41,9 @@ const EARLY_PAYMENT_CAUSE: &str = "a payment that was typed before the source be
 const RECENT_PAYMENT_CAUSE: &str = "a payment of this amount was entered by hand, and may have this money";
 /// A payment that was entered by hand for an invoice may precede its row by this long, as a cheque does.
 const MAX_DEPOSIT_DAYS: i32 = 20;
+const NET_CAUSE: &str = "a list without totals may have deducted it already; dismiss it if so";
+/// The cause of the report of what a debit has beyond its announcement.
+pub(super) const EXCESS_CAUSE: &str = "the debtor has paid it beyond its announcement";
 const TYPED_CAUSE: &str = "the source is typed; record it, or dismiss it if a typed payment has it";
 
 /// What the owner states about the files, and what an earlier release knew.
@@ -151,8 +155,9 @@ struct Row {
     amount: Amount,
     /// The start of its number.
     prefix: String,
-    /// It is a credit whose status says that it is not booked any longer.
+    /// Its status says that it is not booked any longer.
     is_cancelled: bool,
+    is_excess: bool,
     file_dates: FileDates,
 }
 
@@ -188,13 +193,18 @@ pub fn plan_statements(
     let (mut plan, mut rows_by_link) = (StatementPlan::default(), BTreeMap::new());
     let formats = BTreeSet::from_iter(statements.iter().map(describe_format));
     let format_hash = &hash_text(&format!("{formats:?}"));
+    let mut debited = AnnouncedDebits::default();
     for (index, statement) in statements.into_iter().enumerate() {
         let (first_day, last_day) = (statement.get_first_day(), statement.get_last_day());
         let format = describe_format(&statement);
         let format_hash = u32::from_str_radix(&hash_text(&format)[..6], 16).expect("a hash is hexadecimal");
         let file_dates = FileDates { first_day, last_day, format_index: formats.range(..format).count(), format_hash };
         let outputs = (&mut rows_by_link, &mut plan.unassigned_credits);
-        plan.reports.push(classify_rows(&classifier, &views, statement, (index, file_dates), outputs));
+        debited.start_file(format_hash);
+        plan.reports.push(classify_rows(&classifier, &views, statement, (index, file_dates), &mut debited, outputs));
+    }
+    for ((link, _), number) in debited.notes {
+        plan.documents.push(PlannedDocument { link, document: build_note(number), item_index: None });
     }
     drop(classifier);
     plan.unassigned_credits
@@ -222,7 +232,7 @@ pub fn plan_statements(
         if !rows.is_empty() || new_day.is_some() {
             view.read(logs, |account| {
                 let period = Period { source, old_day, new_day, exported_day: account.get_exported_day() };
-                let (entered, recent_payments, listed_numbers) = Default::default();
+                let (entered, recent_payments, net_invoices, clearable_invoices, listed_numbers) = Default::default();
                 let format_start = account.find_format_start(format_hash);
                 AccountPlanner {
                     account,
@@ -232,6 +242,8 @@ pub fn plan_statements(
                     format_start,
                     entered,
                     recent_payments,
+                    net_invoices,
+                    clearable_invoices,
                     listed_numbers,
                     plan: &mut plan,
                 }
@@ -291,6 +303,7 @@ fn classify_rows(
     views: &[AccountView],
     statement: BankStatement,
     (report_index, file_dates): (usize, FileDates),
+    debited: &mut AnnouncedDebits,
     (rows_by_link, unassigned_credits): (&mut BTreeMap<LinkId, Vec<Row>>, &mut BTreeMap<String, UnassignedCredit>),
 ) -> BankReport {
     let BankStatement { layout, items: transactions, mut skipped, cancelled, column_layout, .. } = statement;
@@ -300,9 +313,13 @@ fn classify_rows(
         format!("row {} names {:?} and has no amount, so it is skipped", row.row.unwrap_or_default(), row.counterparty)
     };
     let (warnings, mut items) = (empty_rows.map(describe_row).collect(), Vec::with_capacity(booked_count));
-    let mut debited = BTreeSet::new();
     for (index, (mut transaction, key)) in transactions.into_iter().chain(cancelled).zip(keys).enumerate() {
-        let (parts, is_cancelled) = (classifier.classify(&transaction, &mut debited), index >= booked_count);
+        let is_cancelled = index >= booked_count;
+        let parts = match is_cancelled && transaction.amount < Amount::ZERO {
+            true => (classifier.classify(&transaction, &mut AnnouncedDebits::default()))
+                .map(|parts| parts.into_iter().filter(|part| part.role == Role::OwnDebit).collect()),
+            false => classifier.classify(&transaction, debited),
+        };
         (transaction.other_text, transaction.other_names) = Default::default();
         match parts {
             Err(_) if is_cancelled => {}
@@ -317,7 +334,7 @@ fn classify_rows(
                 unassigned_credits.extend(credit.map(|credit| (key, credit)));
             }
             Ok(parts) => {
-                for Part { link, role, amount, invoices, announcement, is_from_peer } in parts {
+                for Part { link, role, amount, invoices, announcement, is_from_peer, is_excess } in parts {
                     let label = match role {
                         Role::Credit | Role::UnclearCredit(_) => CREDIT_LABEL,
                         Role::UnclearDebit(_) => RETURN_LABEL,
@@ -328,7 +345,8 @@ fn classify_rows(
                     let row_amount = if is_private { Amount::ZERO } else { transaction.amount };
                     let prefix = format_prefix(label, transaction.value_date, row_amount);
                     let item_index = (report_index, items.len());
-                    let row = Row { item_index, key: key.clone(), role, amount, prefix, is_cancelled, file_dates };
+                    let row =
+                        Row { item_index, key: key.clone(), role, amount, prefix, is_cancelled, is_excess, file_dates };
                     rows_by_link.entry(link).or_default().push(row);
                     let (view, item) = (&views[link.get_index()], MatchedTransaction::new(transaction.clone()));
                     let (trustline_id, peer_name) = (Some(view.id), Some(view.peer_name.clone()));
@@ -423,6 +441,9 @@ struct AccountPlanner<'a, 'b> {
     entered: Option<EnteredCredits>,
     /// With the source `bank`, the other payments that were entered by hand.
     recent_payments: EnteredCredits,
+    net_invoices: NetInvoices,
+    /// By remainder: the numbers of the clearable invoices that no row has taken, the oldest last.
+    clearable_invoices: Option<BTreeMap<Amount, Vec<String>>>,
     /// The pending credits that these files list under their own numbers, so that no other row replaces them.
     listed_numbers: BTreeSet<String>,
     plan: &'a mut StatementPlan,
@@ -443,6 +464,7 @@ impl AccountPlanner<'_, '_> {
         });
         if let Some(day) = first_day.filter(|_| self.period.source == Source::Bank) {
             self.recent_payments = self.account.read_typed_payments(to_protocol_date(day).add_days(-MAX_DEPOSIT_DAYS));
+            self.net_invoices = self.account.read_net_invoices();
             let bank_from = self.firm.bank_from.map(to_protocol_date);
             self.recent_payments
                 .0
@@ -458,7 +480,10 @@ impl AccountPlanner<'_, '_> {
             let mut matched_debits = BTreeSet::new();
             for group in file_rows.chunk_by(|first, second| first.prefix == second.prefix) {
                 if group[0].role == Role::OwnDebit {
-                    group.iter().for_each(|row| self.plan_debit(row, &mut matched_debits));
+                    group
+                        .iter()
+                        .filter(|row| !row.is_cancelled)
+                        .for_each(|row| self.plan_debit(row, &mut matched_debits));
                     continue;
                 }
                 let numbers = self.plan_group(group, &mut absent_counts);
@@ -466,12 +491,20 @@ impl AccountPlanner<'_, '_> {
                 earlier_prefixes.insert((group[0].prefix.as_str(), group[0].file_dates.format_index));
             }
         }
+        let booked_prefixes = BTreeSet::from_iter(rows.iter().filter(|row| !row.is_cancelled).map(|row| &row.prefix));
         // Any file of the import may have booked a credit that another one cancels.
         for group in
             rows.chunk_by(|first, second| (first.item_index.0, &first.prefix) == (second.item_index.0, &second.prefix))
         {
             let booked_count = group.iter().filter(|row| !row.is_cancelled).count();
-            group.iter().filter(|row| row.is_cancelled).for_each(|row| self.plan_cancellation(row, booked_count));
+            for row in group.iter().filter(|row| row.is_cancelled) {
+                match row.role {
+                    // A booked row of the same day and amount may be the second attempt.
+                    Role::OwnDebit if booked_prefixes.contains(&row.prefix) => {}
+                    Role::OwnDebit => self.dismiss_failed_debit(row),
+                    _ => self.plan_cancellation(row, booked_count),
+                }
+            }
         }
         let reports = &self.plan.reports;
         self.plan.documents[first_index..].sort_by_key(|planned| {
@@ -533,7 +566,27 @@ impl AccountPlanner<'_, '_> {
                 false => day_count <= MAX_TRANSFER_DAYS && (payment.invoices.is_empty() || item.invoices.is_empty()),
             }
         });
-        if is_early { Some(EARLY_PAYMENT_CAUSE) } else { is_recent.then_some(RECENT_PAYMENT_CAUSE) }
+        if is_early || is_recent {
+            return Some(if is_early { EARLY_PAYMENT_CAUSE } else { RECENT_PAYMENT_CAUSE });
+        }
+        let day = item.transaction.value_date.min(item.transaction.booking_date);
+        (!self.net_invoices.accept_credit(row.amount, day, &item.invoices)).then_some(NET_CAUSE)
+    }
+
+    /// Returns a clearable invoice whose remainder is `amount`, each one once.
+    fn take_clearable_invoice(&mut self, amount: Amount) -> Option<String> {
+        let Account { state, log, view, .. } = &*self.account;
+        let invoices = self.clearable_invoices.get_or_insert_with(|| {
+            let numbers = log.list_numbers(view.side, DocumentKind::Invoice, "", usize::MAX).into_iter();
+            let mut numbers = BTreeMap::from_iter(numbers.map(|(number, sequence)| (sequence, number)));
+            let mut invoices = BTreeMap::<_, Vec<_>>::new();
+            let items = state.list_items(view.side, &|queue, from, limit| log.read_rows(queue, from, limit));
+            for item in items.iter().rev().filter(|item| item.get_clearable_amount() > Amount::ZERO) {
+                invoices.entry(item.remainder).or_default().extend(numbers.remove(&item.id.sequence));
+            }
+            invoices
+        });
+        invoices.get_mut(&amount)?.pop()
     }
 
     /// Uses up the typed payments that may be the money of `row`, and returns whether they cover it.
@@ -603,6 +656,7 @@ impl AccountPlanner<'_, '_> {
                 matched.insert(other);
                 Action::Skip("a file of another format has a debit of its day and amount")
             }
+            None if row.is_excess => Action::Report(CreditOrigin::OwnDebit, EXCESS_CAUSE.into()),
             None => Action::Report(CreditOrigin::OwnDebit, "the debtor has paid it".into()),
         };
         self.apply_action(row, number, action);
@@ -732,6 +786,21 @@ impl AccountPlanner<'_, '_> {
         }
     }
 
+    /// Ends the open report of the failed debit `row`, which an earlier file has shown with the same content.
+    fn dismiss_failed_debit(&mut self, row: &Row) {
+        let (start, mut numbers) = (format_number(&row.prefix, self.account.view.id, &row.key), Vec::new());
+        if self.account.list_own_numbers(DocumentKind::PendingCredit, &start, 1).is_empty() {
+            return;
+        }
+        self.account
+            .visit_open_credits(|number, _, _| numbers.extend(number.starts_with(&start).then(|| number.to_owned())));
+        for number in numbers {
+            let item = &mut self.plan.reports[row.item_index.0].items[row.item_index.1];
+            item.outcome.message = Some("it has failed, so its earlier report ends".into());
+            self.add_document(Document { number, body: DocumentBody::Dismissal }, Some(row.item_index));
+        }
+    }
+
     /// Asks about a cancelled credit, if its day and amount have more payments than the `booked_count` of its file.
     fn plan_cancellation(&mut self, row: &Row, booked_count: usize) {
         let payments = BTreeSet::from_iter(self.account.list_row_numbers(DocumentKind::Payment, &row.prefix));
@@ -765,7 +834,15 @@ impl AccountPlanner<'_, '_> {
             }
         };
         item.number = Some(number.clone());
-        let (invoices, origin) = (item.invoices.clone(), report.as_ref().map(|(origin, _)| *origin));
+        let (mut invoices, origin) = (item.invoices.clone(), report.as_ref().map(|(origin, _)| *origin));
+        // The ledger charges a credit without a number to the account, whose overdue invoices may absorb it. The books
+        // will more likely apply it to the invoice of its amount.
+        if invoices.is_empty()
+            && announcement.is_none()
+            && (origin, self.period.source) == (Some(CreditOrigin::BankCredit), Source::Books)
+        {
+            invoices.extend(self.take_clearable_invoice(row.amount));
+        }
         let pieces = self.account.split_row(Piece { number, amount: row.amount, invoices }, origin);
         let piece_count = pieces.len();
         for (index, Piece { number, amount, invoices }) in pieces.into_iter().enumerate() {

@@ -340,6 +340,7 @@ impl<'a> History<'a> {
                         view.over_limit,
                         view.clearable,
                         view.reserved,
+                        view.unlocked,
                         view.provisional,
                         view.set_offs.total,
                     ]
@@ -348,7 +349,7 @@ impl<'a> History<'a> {
                 if amounts != [link, link + 3].map(|index| describe_view(&self.views[index])) {
                     self.add_trace(|_| {
                         format!(
-                            "link {link}: balance, over_limit, clearable, reserved, provisional, set off: {amounts:?}"
+                            "link {link}: balance, over_limit, clearable, reserved, unlocked, provisional, set off: {amounts:?}"
                         )
                     });
                 }

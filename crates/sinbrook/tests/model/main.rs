@@ -133,12 +133,32 @@ fn reported_transfer_outlasts_a_later_credit_of_a_typed_supplier() {
 
 #[test]
 fn debtor_report_outlasts_other_credits_without_a_posted_day() {
-    let results = run_seeds(40, 1, |seed, random| {
-        let (settings, backend) = create_memory_history(seed, random);
-        let settings = Settings { sources: ["typed"; 3], announcement_percent: 100, irregularity: 5, ..settings };
-        (Settings { never_posts_days: true, ..settings }, backend)
-    });
-    results.assert_passed();
+    run_seeds(40, 1, create_unposted_history).assert_passed();
+}
+
+fn create_unposted_history(seed: u64, random: &mut Random) -> (Settings, MemoryBackend) {
+    let (settings, backend) = create_memory_history(seed, random);
+    let settings = Settings { sources: ["typed"; 3], announcement_percent: 100, irregularity: 5, ..settings };
+    (Settings { never_posts_days: true, ..settings }, backend)
+}
+
+/// Bug 13700: an announcement of several invoices precedes the first posted day. Bug 13701: a credit note names an invoice
+/// that an export has raised.
+#[test]
+fn bounds_of_an_invoice_outlast_a_change_of_the_source() {
+    for seed in [4982, 11_475, 22_441, 23_750, 27_185, 23_099] {
+        let mut random = Random::new(seed);
+        let (settings, mut backend) = create_unposted_history(seed, &mut random);
+        assert_eq!(History::new(settings, random, &mut backend).run_days(), Ok(()), "seed {seed}");
+    }
+}
+
+/// Bug 13702.
+#[test]
+fn late_commit_pays_no_invoice_that_an_export_has_omitted() {
+    let mut random = Random::new(27_396);
+    let (settings, mut backend) = create_memory_history(27_396, &mut random);
+    assert_eq!(History::new(settings, random, &mut backend).run_days(), Ok(()));
 }
 
 #[test]

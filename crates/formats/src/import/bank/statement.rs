@@ -89,7 +89,7 @@ pub struct BankStatement {
     pub items: Vec<BankTransaction>,
     /// Pending transactions, balances and the like.
     pub skipped: Vec<SkippedItem>,
-    /// The credits among them whose status undoes a booking, with the cause as their `ambiguity`.
+    /// Those of them whose status undoes a booking, with the cause as their `ambiguity`.
     #[serde(skip)]
     pub cancelled: Vec<BankTransaction>,
     /// The days and balances of each of its accounts.
@@ -145,7 +145,7 @@ impl BankStatement {
             Some(reason) => {
                 self.skipped.push(transaction.to_skipped(&reason));
                 let status = normalize_keyword(pending_status.unwrap_or_default());
-                if transaction.amount > Amount::ZERO && CANCELLED_STATUSES.contains(&status.as_str()) {
+                if transaction.amount != Amount::ZERO && CANCELLED_STATUSES.contains(&status.as_str()) {
                     self.cancelled.push(BankTransaction {
                         booking_date: transaction.value_date,
                         ambiguity: Some(reason),

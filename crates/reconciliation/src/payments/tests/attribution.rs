@@ -76,6 +76,11 @@ fn skips_a_debit_only_if_an_announcement_has_its_money() {
     assert_scenarios("bill M-1 400; bill M-2 1000; own-announce T-77 400 M-1", &[
         ("10509: another amount", "import: 9,Corner Bakery,-600,T-77 M-2", "-1400/-400"),
         ("sent twice", "import: 8,Corner Bakery,-400,T-77 / 9,Corner Bakery,-400,T-77", "-1400/-600"),
+        ("12803: twice, in two imports", "import: 8,Corner Bakery,-400,T-77; import: 9,Corner Bakery,-400,T-77", "-1400/-600"),
+        ("12803: twice, in two files", "import: 8,Corner Bakery,-400,T-77 + 9,Corner Bakery,-400,T-77", "-1400/-600"),
+        ("12803: then both again", "import: 9,Corner Bakery,-400,T-77; import: 8,Corner Bakery,-400,T-77 / 9,Corner Bakery,-400,T-77", "-1400/-600"),
+        ("12803: a repeat", "import: 8,Corner Bakery,-400,T-77; import: 8,Corner Bakery,-400,T-77 / 9,Landlord,-5,Rent", "-1400/-1000"),
+        ("12803: another format", "import: 8,Corner Bakery,-400,T-77; import: Date,Payee,Amount,Reference\n2027-01-08,CORNER BAKERY,-400,Paid T-77", "-1400/-1000"),
         ("overlapping files", "import: 9,Corner Bakery,-400,T-77 + 9,Corner Bakery,-400,T-77", "-1400/-1000"),
         ("after its confirmation", "peer-confirm T-77 400; import: 9,Corner Bakery,-400,T-77", "-1000/-1000"),
         ("12410: a cheque", "peer-confirm T-77 400; today 25; import: Date,Name,Amount,Text\n2027-01-18,Corner Bakery,-400,T-77", "-1000/-1000"),
@@ -83,9 +88,43 @@ fn skips_a_debit_only_if_an_announcement_has_its_money() {
         ("with a charge", "import: Date,Name,Amount,Fee,Text\n2027-01-09,Corner Bakery,-405,5,T-77", "-1400/-1000"),
         ("10424: copied later", "peer-confirm T-77 400; today 25; import: Date,Name,Amount,Text\n2027-01-22,Corner Bakery,-400,T-77", "-1000/-600"),
     ]);
+    assert_scenarios(&format!("bill M-1 400; bill M-2 1000; own-announce {RUN} 400 M-1; peer-confirm {RUN} 400"), &[
+        ("12804: twice its amount", &format!("import: 9,Corner Bakery,-800,{RUN}; import: 9,Corner Bakery,-800,{RUN}"), "-1000/-600"),
+        ("12803: a second one with a fee", &format!("import: 8,Corner Bakery,-401,{RUN}; import: 9,Corner Bakery,-401,{RUN}"), "-1000/-598"),
+    ]);
     assert_scenarios("invoice INV-1 1000; pay P 1000 INV-1", &[
         ("10526: return on an attested day", "posted-through 8; import: 6,Corner Bakery,-1000,Return INV-1", "0/0 ?-1000"),
         ("return on an exported day", "empty-export 15; source typed; import: 6,Corner Bakery,-1000,Return INV-1", "0/0"),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn ends_the_report_of_a_debit_that_has_failed() {
+    let import = |rows: &[(u8, &str)]| {
+        let rows = rows.iter().map(|(day, status)| format!("\n2027-01-0{day},Corner Bakery,-400,M-1,{status}"));
+        format!("import: Date,Name,Amount,Text,Status{}", String::from_iter(rows))
+    };
+    assert_scenarios(&format!("bill M-1 400; bill M-2 1000; {}", import(&[(8, "Booked")])), &[
+        ("12134", &[import(&[(8, "Failed")]), import(&[(8, "Failed")])].join("; "), "-1400/-1400"),
+        ("a second attempt on that day", &import(&[(8, "Failed"), (8, "Booked")]), "-1400/-1000"),
+        ("a second attempt on the next day", &import(&[(8, "Failed"), (9, "Booked")]), "-1400/-1000"),
+        ("another debit has failed", &import(&[(7, "Failed")]), "-1400/-1000"),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn asks_about_a_credit_that_a_list_may_have_deducted() {
+    assert_scenarios("source bank 2; invoice INV-1 1000; net-note INV-2 600 7; invoice INV-2 600", &[
+        ("12129: it names the invoice", "import 9 2: 6,Corner Bakery,400,INV-2", "1600/1200 ?400"),
+        ("it exceeds the others", "import 9 2: 5,Corner Bakery,1000,Flour / 6,Corner Bakery,400,Flour", "600/200 ?400"),
+        ("12808: after the list", "import 9 2: 8,Corner Bakery,600,INV-2", "1000/1000"),
+        ("12808: for another invoice", "import 9 2: 6,Corner Bakery,400,INV-1 / 6,Corner Bakery,600,Flour", "600/600"),
+    ]);
+    assert_scenarios("source bank 2; skipped-note INV-1; invoice INV-2 600", &[
+        ("10519", "import 9 2: 6,Corner Bakery,400,INV-1; dismiss", "600/600"),
+        ("posted since", "invoice INV-1 400; import 9 2: 6,Corner Bakery,400,INV-1", "600/600"),
     ]);
 }
 
@@ -154,10 +193,10 @@ fn posts_only_the_days_before_a_gap() {
 fn asks_about_a_row_that_a_payment_by_hand_may_have() {
     let import = |day, text| format!("today 28; import {day} 15: Date,Name,Amount,Text\n2027-01-{day},Corner Bakery,400,{text}");
     assert_scenarios("source bank 2; invoice INV-1 400; invoice INV-2 1000; import 13 2: 2,Landlord,-5,A", &[
-        ("10530: recorded reduction", &format!("cap INV-1 0; import 14 14: 7,Landlord,-5,A; record; {}", import(18, "Cheque INV-1")), "1000/0 ?400"),
-        ("late cheque", &format!("import 14 14: 7,Landlord,-5,A; pay! P 400 INV-1; {}", import(27, "INV-1")), "1000/0 ?400"),
-        ("another invoice", &format!("import 14 14: 7,Landlord,-5,A; pay! P 400 INV-1; {}", import(18, "INV-2")), "600/0"),
-        ("much later", &format!("import 14 14: 7,Landlord,-5,A; pay! P 400; {}", import(27, "Flour")), "600/0"),
+        ("10530: recorded reduction", &format!("cap INV-1 0; import 14 14: 7,Landlord,-5,A; record; {}", import(18, "Cheque INV-1")), "1000/600 ?400"),
+        ("late cheque", &format!("import 14 14: 7,Landlord,-5,A; pay! P 400 INV-1; {}", import(27, "INV-1")), "1000/600 ?400"),
+        ("another invoice", &format!("import 14 14: 7,Landlord,-5,A; pay! P 400 INV-1; {}", import(18, "INV-2")), "600/600"),
+        ("much later", &format!("import 14 14: 7,Landlord,-5,A; pay! P 400; {}", import(27, "Flour")), "600/600"),
     ]);
 }
 

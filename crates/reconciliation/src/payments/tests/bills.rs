@@ -53,6 +53,11 @@ fn run_bill_step(mill: &mut Mill, step: &str, queued: &mut Vec<Document>) {
         "release" => (OWN_SIDE, DocumentBody::Release(ReleaseTarget::Hold)),
         "dispute" => (OWN_SIDE, DocumentBody::Hold { amount, reason: HoldReason::Dispute, invoices }),
         "debit" => (OWN_SIDE, build_pending(CreditOrigin::OwnDebit)),
+        "excess" => {
+            let DocumentBody::PendingCredit(credit) = build_pending(CreditOrigin::OwnDebit) else { unreachable!() };
+            let text = Some(format!("{} {REFERENCE}", crate::payments::statement::EXCESS_CAUSE));
+            (OWN_SIDE, DocumentBody::PendingCredit(PendingCredit { text, ..credit }))
+        }
         "hold" => (SUPPLIER, DocumentBody::Hold { amount, reason: HoldReason::Receivable, invoices }),
         "pending" => (SUPPLIER, build_pending(CreditOrigin::BankCredit)),
         "pending-credit" => (SUPPLIER, build_pending(CreditOrigin::CreditNote)),
@@ -255,6 +260,11 @@ fn account_caps_a_run_whatever_its_money_names() {
         ("announce 200 B; pending 100 A REF", "A 0 PendingCredit 100, B 0 Announced 200, C 300"),
         ("announce 200 B; debit 200 B REF", "A 0 PendingCredit 100, B 0 Announced 200, C 200 PendingCredit 100"),
         ("announce 200 B; debit 203 B REF", "A 97 PendingCredit 3, B 0 Announced 200, C 300"),
+        // Bugs 12803 and 12804: the confirmation does not book a second debit, or an excess.
+        ("announce 100 A; debit 100 A REF; confirm 100 REF", "B 100 PendingCredit 100, C 300"),
+        ("announce 100 A; excess 100 A REF; confirm 100 REF", "B 100 PendingCredit 100, C 300"),
+        ("announce 100 A; excess 100 A REF; confirm 200 REF", "B 100, C 300"),
+        ("announce 100 A; excess 150 A REF", "A 0 Announced 100, B 50 PendingCredit 150, C 300"),
         // Bug 10809.
         ("debit 100; dated 100 A", "B 200, C 300"),
         ("debit 100; confirm 100 A", "B 100 PendingCredit 100, C 300"),
@@ -276,6 +286,28 @@ fn account_caps_a_run_whatever_its_money_names() {
         assert_eq!(describe_bills(&plan.bills), expected, "{script}");
         check_announcements(&mill, &queued, plan);
     }
+}
+
+/// Bug 12705. The later payment of C reviews the debit.
+#[test]
+fn only_the_charge_of_a_bank_stays_pending_of_a_debit() {
+    for (steps, expected) in [
+        ("dated 95 A; credit 5 A", 0),
+        ("dated 95 A", 5),
+        ("dated 95 A; credit 7 B", 5),
+        ("dated 50 A; credit 50 A", 100),
+    ] {
+        let (mut mill, mut queued) = run_bill_script(&format!("debit 100; {steps}"));
+        mill.firm.today = mill.firm.today.saturating_add(jiff::Span::new().days(60));
+        run_bill_step(&mut mill, "confirm 300 C", &mut queued);
+        assert_eq!(mill.list_views()[0].state.get_account(SUPPLIER).pending_amount, Amount(100 * expected), "{steps}");
+    }
+}
+
+/// Bug 12707.
+#[test]
+fn credit_in_the_books_refuses_no_announcement() {
+    run_bill_script("books; state-credit 2000; announce 100 A");
 }
 
 /// Checks that set-offs may pay only A and C.

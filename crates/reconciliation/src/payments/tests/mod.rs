@@ -72,6 +72,11 @@ impl Mill {
             let body = DocumentBody::build_opening(profile, build_terms(None));
             mill.issue_document(index, side, Document { number: "open".into(), body }).unwrap();
         }
+        // These tests pay early, which would close the clearing windows and so hide a wrong amount.
+        for index in [0, 1].into_iter().filter(|_| rules >= EntryRules::Version11) {
+            let body = DocumentBody::Amend(vec![Setting::PaymentRun(true)]);
+            mill.issue_document(index, OWN_SIDE.get_opposite(), Document { number: "runs".into(), body }).unwrap();
+        }
         mill
     }
 
@@ -253,6 +258,16 @@ impl Mill {
                     &*format!("cap {invoice} {day}"),
                     DocumentBody::Cap { list, invoice, open, day: to_protocol_date(day) },
                 )
+            }
+            ["net-note", number, open, day] => {
+                return self.issue_document(
+                    index,
+                    OWN_SIDE,
+                    build_net_note(number, parse_amount(open), parse_day(day)),
+                );
+            }
+            ["skipped-note", number] => {
+                return self.issue_document(index, OWN_SIDE, build_skipped_note(number).unwrap());
             }
             ["release-return"] => {
                 let list_returns =
