@@ -22,6 +22,8 @@ use sinbrook_ledger::encoding;
 pub const MAX_HOLDER_COUNT: usize = 3;
 /// The first ledger version whose nodes know [`RecoveryMessage`].
 pub(crate) const RECOVERY_VERSION: u16 = 7;
+/// The first one with [`RecoveryMessage::DeferredStore`].
+pub(crate) const DEFERRED_STORE_VERSION: u16 = 11;
 /// The largest sealed [`Locator`].
 pub const MAX_LOCATOR_BYTES: usize = 32 << 10;
 /// The largest sealed [`Segment`]. It fits into a frame beside others of the usual size.
@@ -131,13 +133,34 @@ pub enum RecoveryMessage {
     LostDisk,
     /// The sender has told its owner at this time that the trustline may have lost entries. It needs ledger version 9.
     LostEntries(Time),
+    /// A [`Self::Store`] that nothing waits for, so a busy holder may write it with a later transaction. It needs ledger
+    /// version 11.
+    DeferredStore {
+        /// See [`Self::Store`].
+        header: SegmentHeader,
+        /// The sealed [`Segment`].
+        bytes: ByteBuf,
+        /// False for a segment with only recent entries. The holder then also drops it silently beyond its quota.
+        needs_answer: bool,
+    },
 }
 
 impl RecoveryMessage {
+    /// Returns the header of the segment that this message stores, if any.
+    pub fn find_header(&self) -> Option<SegmentHeader> {
+        match self {
+            Self::Store(header, _) | Self::DeferredStore { header, .. } => Some(*header),
+            _ => None,
+        }
+    }
+
     /// Returns the size of the sealed content.
     pub(crate) fn count_bytes(&self) -> usize {
         match self {
-            Self::Inventory { locator: Some(bytes), .. } | Self::Locator(bytes) | Self::Store(_, bytes) => bytes.len(),
+            Self::Inventory { locator: Some(bytes), .. }
+            | Self::Locator(bytes)
+            | Self::Store(_, bytes)
+            | Self::DeferredStore { bytes, .. } => bytes.len(),
             Self::Segments(segments) => segments.iter().map(|bytes| bytes.len()).sum(),
             _ => 0,
         }

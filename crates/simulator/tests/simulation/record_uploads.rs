@@ -69,6 +69,34 @@ fn entries_of_seconds_ago_return_if_both_ends_lose_their_disks() {
     }
 }
 
+#[test]
+fn recent_entries_need_no_answer_and_settings_do() {
+    let mut simulation = build_network(0);
+    simulation.run_for(2 * LOG_UPLOAD_DELAY);
+    for holder in HOLDERS {
+        simulation.withhold_messages(holder, |_, message| {
+            matches!(message, Message::Recovery(RecoveryMessage::Stored { .. }))
+        });
+    }
+    let count_current = |simulation: &Simulation| {
+        get_owner(simulation).get_recovery_status().holders.iter().filter(|holder| holder.is_current).count()
+    };
+    for number in ["1", "2"] {
+        assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice(number, CENT)), SAVED);
+        simulation.run_for(3 * SECOND);
+        assert_eq!(count_current(&simulation), HOLDERS.len());
+    }
+    let now = simulation.get_time();
+    simulation.update_node(OWNER, move |node| node.write_setting(now, "section", "key", Some(Vec::new())));
+    simulation.start_fault(FaultKind::ResetConnection(OWNER, CUSTOMER), SECOND);
+    simulation.run_for(5 * SECOND);
+    assert_eq!(count_current(&simulation), 0);
+    HOLDERS.iter().for_each(|&holder| simulation.set_interceptor(holder, None));
+    lose_disks(&mut simulation, &[OWNER, CUSTOMER]);
+    simulation.run_for(HOUR);
+    assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER), ["1", "2"]);
+}
+
 /// Only holder 3 has the invoice, and returns after the log has continued without it.
 #[test]
 fn late_holder_proves_the_loss_of_an_entry() {

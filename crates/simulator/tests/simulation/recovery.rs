@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use sinbrook_protocol::ledger::{Document, DocumentBody, KeyPolicy, Operation, Rejection, Setting, Source, WaitReason};
-use sinbrook_protocol::recovery::{LOG_UPLOAD_DELAY, RecoveryMessage};
+use sinbrook_protocol::recovery::LOG_UPLOAD_DELAY;
 use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_protocol::{Amount, Node};
 use sinbrook_simulator::simulator::{CrashKind, Direction, FaultKind, Lie, Options, Simulation, build_invoice};
@@ -357,7 +357,10 @@ fn old_disk_whose_upload_is_interrupted_resumes_without_its_owner() {
     simulation.run_for(2 * LOG_UPLOAD_DELAY);
     let backup = simulation.take_backup(OWNER);
     assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("saved", CENT)), SAVED);
-    simulation.withhold_messages(OWNER, |_, message| matches!(message, Message::Recovery(RecoveryMessage::Store(..))));
+    simulation.withhold_messages(
+        OWNER,
+        |_, message| matches!(message, Message::Recovery(message) if message.find_header().is_some()),
+    );
     simulation.start_fault(FaultKind::Crash(OWNER, CrashKind::OldDisk(backup)), SECOND);
     stop_firms(&mut simulation, &[CUSTOMER], MINUTE);
     simulation.run_for(30 * SECOND);
@@ -500,7 +503,9 @@ fn lifts_share_one_upload_and_then_the_network_is_silent() {
     let counters = upload_counts.clone();
     let count_uploads = move |_, direction, _, frame: &mut Frame| {
         for message in frame.messages.iter().filter(|_| direction == Direction::Outgoing) {
-            if let Message::Recovery(RecoveryMessage::Store(header, _)) = message {
+            if let Message::Recovery(message) = message
+                && let Some(header) = message.find_header()
+            {
                 counters[usize::from(header.is_log)].fetch_add(1, Ordering::Relaxed);
             }
         }

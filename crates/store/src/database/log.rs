@@ -54,6 +54,11 @@ impl Log {
         Ok(Self { file, salt, length: 0 })
     }
 
+    /// Returns the salt and the length, which together name the ledger's state.
+    pub(super) fn get_state(&self) -> (Salt, usize) {
+        (self.salt, self.length)
+    }
+
     /// Appends `batch` durably and returns true, unless it must go to the database.
     pub(super) fn append_batch(&mut self, batch: &WriteBatch) -> io::Result<bool> {
         if !batch.writes.iter().all(Overlay::is_supported) {

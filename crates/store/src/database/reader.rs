@@ -90,6 +90,11 @@ impl Reader {
         })
     }
 
+    /// Takes a `state` that the writer has synced, so that reading it needs no sync.
+    pub(super) fn with_synced_state(self, state: (Salt, usize)) -> Self {
+        Self { synced_state: Cell::new(Some(state)), ..self }
+    }
+
     /// Returns every trustline, indexed by [`LinkId`].
     pub fn read_trustlines(&self) -> Result<Vec<TrustlineRecord>, StoreError> {
         self.read_durable(|overlay| self.query_trustlines(overlay))

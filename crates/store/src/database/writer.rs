@@ -117,7 +117,8 @@ impl Store {
 
     /// Opens another connection to the ledger.
     pub fn open_reader(&self) -> Result<Reader, StoreError> {
-        Reader::open(&self.data_directory)
+        let reader = Reader::open(&self.data_directory)?;
+        Ok(if self.has_failed { reader } else { reader.with_synced_state(self.log.get_state()) })
     }
 
     /// Reads what the core needs at start.

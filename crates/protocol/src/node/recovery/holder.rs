@@ -22,8 +22,6 @@ const LOG_QUOTAS: [u64; 2] = [32 << 20, 1 << 30];
 const RECORD_QUOTAS: [u64; 2] = [192 << 20, 2 << 30];
 /// What a segment or a request costs beside its content.
 const OVERHEAD_BYTES: usize = 128;
-/// The owner of a larger segment probably has another one, which waits for the answer.
-const MAX_SHARED_SEGMENT_BYTES: usize = 16 << 10;
 /// An answer to a fetch ends once it has this size.
 const FETCH_BYTES: usize = 256 << 10;
 
@@ -112,6 +110,10 @@ impl Node {
 
     pub(super) fn send_inventory(&mut self, link: LinkId) {
         let held = &self.recovery.held;
+        // A fetch reads only written segments, and the last connection may have left a deferred one.
+        if held.unwritten_bytes.contains_key(&link) {
+            self.effects.require_sync();
+        }
         let inventory = RecoveryMessage::Inventory {
             locator: self.find_value(&format_link_key(LOCATOR_PREFIX, link)),
             last_stamp: held.accounts.get(&link).and_then(|account| account.last_stamp),
@@ -130,19 +132,17 @@ impl Node {
         Ok(())
     }
 
+    /// Adds a segment to the deferred writes, and returns the answer that may follow them.
     pub(super) fn hold_segment(
         &mut self,
-        now: Time,
         link: LinkId,
         header: SegmentHeader,
         bytes: ByteBuf,
-    ) -> Result<(), Violation> {
+    ) -> Result<RecoveryMessage, Violation> {
         self.recovery.held.count_request(link, bytes.len(), MAX_SEGMENT_BYTES)?;
-        let is_urgent = bytes.len() > MAX_SHARED_SEGMENT_BYTES;
         let byte_count = (bytes.len() + OVERHEAD_BYTES) as u64;
         if self.is_owner_blocked(link) || !self.recovery.held.has_room(link, byte_count, RECORD_QUOTAS) {
-            self.send_recovery_message(link, RecoveryMessage::Refused);
-            return Ok(());
+            return Ok(RecoveryMessage::Refused);
         }
         let mut account = self.recovery.held.accounts.get(&link).copied().unwrap_or_default();
         if header.starts_snapshot {
@@ -166,9 +166,7 @@ impl Node {
             link,
             Some(Account { last_stamp: Some(header.stamp), next_index: account.next_index + 1, ..account }),
         );
-        let accepts_logs = self.recovery.held.has_room(link, 0, LOG_QUOTAS);
-        self.send_after_write(now, link, RecoveryMessage::Stored { accepts_logs }, is_urgent);
-        Ok(())
+        Ok(RecoveryMessage::Stored { accepts_logs: self.recovery.held.has_room(link, 0, LOG_QUOTAS) })
     }
 
     pub(super) fn discard_segments(&mut self, link: LinkId) -> Result<(), Violation> {

@@ -89,7 +89,9 @@ impl Node {
     }
 
     /// Drops the holders that may no longer hold, and fills the list with connected partners. Returns whether it changed.
-    pub(super) fn choose_holders(&mut self, now: Time) -> bool {
+    ///
+    /// Each list costs a locator for every partner. So on a busy disk, a longer one with vacancies waits until it `is_overdue`.
+    pub(super) fn choose_holders(&mut self, now: Time, is_overdue: bool) -> bool {
         let (old_holders, count) = (self.list_holders(), self.recovery.holder_count);
         let Recovery { sessions, refusing_links, colocated_links, .. } = &*self.recovery;
         let is_eligible = |link: &LinkId| self.may_hold(*link) && !refusing_links.contains(link);
@@ -112,6 +114,14 @@ impl Node {
         let missing_count = count.min(MIN_HOLDER_COUNT).saturating_sub(holders.len());
         holders.extend(partners.filter(|link| !is_open(link)).take(missing_count));
         if holders == BTreeSet::from_iter(old_holders.iter().copied()) {
+            return false;
+        }
+        let has_vacancy = holders.len() < count.min(self.links.len());
+        let may_wait =
+            has_vacancy && old_holders.iter().all(|link| holders.contains(link)) && self.recovery.barriers.is_empty();
+        if may_wait && !is_overdue && !self.get_upload_delay().is_zero() {
+            let due_at = now + self.get_upload_delay();
+            self.recovery.changes.holders_due_at.get_or_insert(due_at);
             return false;
         }
         self.retain_former_holders(now);

@@ -299,7 +299,8 @@ impl Node {
             return self.send_recovery_message(link, message);
         }
         let id = self.links[link.get_index()].replica.get_connection_id();
-        self.emit_after_shared_write(now, Effect::Send(id, Message::Recovery(message)));
+        self.effects.emit_after_write(Effect::Send(id, Message::Recovery(message)));
+        self.schedule_shared_write(now);
     }
 
     /// Takes the agreement of versions on the connection of `link`.
@@ -358,7 +359,16 @@ impl Node {
             RecoveryMessage::Stored { accepts_logs } => self.handle_upload_result(link, Some(accepts_logs))?,
             RecoveryMessage::Refused => self.handle_upload_result(link, None)?,
             RecoveryMessage::Locator(bytes) => self.hold_locator(link, bytes)?,
-            RecoveryMessage::Store(header, bytes) => self.hold_segment(now, link, header, bytes)?,
+            RecoveryMessage::Store(header, bytes) => {
+                let answer = self.hold_segment(link, header, bytes)?;
+                self.send_after_write(now, link, answer, true);
+            }
+            RecoveryMessage::DeferredStore { header, bytes, needs_answer } => {
+                match self.hold_segment(link, header, bytes)? {
+                    answer if needs_answer => self.send_after_write(now, link, answer, false),
+                    _ => self.schedule_shared_write(now),
+                }
+            }
             RecoveryMessage::Fetch => self.send_held_segments(link)?,
             RecoveryMessage::LostDisk => {
                 if self.recovery.lost_peers.insert(link) {

@@ -13,8 +13,8 @@ use crate::node::effects::Effect;
 use crate::node::records::PAGE_RECORD_COUNT;
 use crate::node::{Node, Output, RequestId};
 use crate::recovery::{
-    ENDED_SECTION, Item, LOG_UPLOAD_DELAY, LogPart, MAX_SEGMENT_BYTES, RECENT_UPLOAD_DELAY, RecoveryMessage, Segment,
-    SegmentHeader,
+    DEFERRED_STORE_VERSION, ENDED_SECTION, Item, LOG_UPLOAD_DELAY, LogPart, MAX_SEGMENT_BYTES, RECENT_UPLOAD_DELAY,
+    RecoveryMessage, Segment, SegmentHeader,
 };
 use crate::storage::{SETTING_PREFIX, StoredEntry, Write, WriteBatch, format_setting_key, get_prefix_end};
 use crate::{LinkId, Time, wire};
@@ -65,6 +65,8 @@ pub(super) struct Changes {
     recent_due_at: Option<Time>,
     grown_links: BTreeSet<LinkId>,
     logs_due_at: Option<Time>,
+    /// Until then, a list of holders with vacancies waits for further partners.
+    pub holders_due_at: Option<Time>,
     /// The locator has the latest settings of the holders.
     is_locator_current: bool,
     /// The connections that may need the locator, or have segments to discard.
@@ -79,12 +81,12 @@ impl Changes {
     }
 
     pub fn get_timeout(&self) -> Option<Time> {
-        self.keys_due_at.into_iter().chain(self.recent_due_at).chain(self.logs_due_at).min()
+        [self.keys_due_at, self.recent_due_at, self.logs_due_at, self.holders_due_at].into_iter().flatten().min()
     }
 
     /// Returns whether only entries wait for their upload.
     pub fn is_idle(&self) -> bool {
-        self.keys_due_at.is_none()
+        self.keys_due_at.is_none() && self.holders_due_at.is_none()
     }
 
     pub fn add_link_to_review(&mut self, link: LinkId) {
@@ -164,8 +166,14 @@ impl Node {
         changes.unwritten_keys.extend(new_links.map(ItemKey::Trustline));
     }
 
+    /// Returns how long a change waits for later ones.
+    pub(super) fn get_upload_delay(&self) -> Duration {
+        (self.write_state.pacer.get_pause() * UPLOAD_PAUSE_FACTOR).min(UPLOAD_INTERVAL)
+    }
+
     /// Schedules the upload of what the last batch has changed.
     pub(in crate::node) fn schedule_upload(&mut self, now: Time) {
+        let due_at = now + self.get_upload_delay();
         let changes = &mut self.recovery.changes;
         if !changes.unwritten_keys.is_empty() {
             // A refusal is listed only once the holders have it.
@@ -176,7 +184,6 @@ impl Node {
             }
             changes.keys.extend(std::mem::take(&mut changes.unwritten_keys));
             changes.unstored_since.get_or_insert(now);
-            let due_at = now + (self.write_state.pacer.get_pause() * UPLOAD_PAUSE_FACTOR).min(UPLOAD_INTERVAL);
             changes
                 .keys_due_at
                 .get_or_insert(changes.last_due_at.map_or(due_at, |time| due_at.max(time + UPLOAD_INTERVAL)));
@@ -192,9 +199,12 @@ impl Node {
     /// A restored node uploads nothing, so that it never replaces a record that it has not heard.
     pub(super) fn advance_uploads(&mut self, now: Time) {
         self.pass_due_changes(now);
+        let is_overdue = self.recovery.changes.holders_due_at.take_if(|time| *time <= now).is_some();
         if self.recovery.gate == Gate::Open && !self.is_restored() && self.recovery.fetched_records.is_empty() {
             self.restart_refused_upload();
-            if self.choose_holders(now) | !std::mem::replace(&mut self.recovery.changes.is_locator_current, true) {
+            if self.choose_holders(now, is_overdue)
+                | !std::mem::replace(&mut self.recovery.changes.is_locator_current, true)
+            {
                 self.update_locator();
             }
             self.review_sessions();
@@ -344,10 +354,7 @@ impl Node {
                 && upload.keys.is_empty(),
         };
         let find_key = |item: &Item| if let Item::Setting(record) = item { Some(record.key.clone()) } else { None };
-        let is_urgent = !(items.iter().all(|item| matches!(item, Item::Entries(..)))
-            && self.recovery.barriers.is_empty()
-            && upload.keys.is_empty()
-            && upload.grown_links.is_empty());
+        let has_only_entries = items.iter().all(|item| matches!(item, Item::Entries(..)));
         upload.in_flight_settings = items.iter().filter_map(find_key).collect();
         let Some(key) = &self.recovery.key else { return };
         let bytes = key.seal(&self.get_peer_key(link).0, &Segment { header, items });
@@ -355,10 +362,21 @@ impl Node {
             *(if upload.is_snapshot_running { &mut upload.snapshot_bytes } else { &mut upload.change_bytes }) +=
                 bytes.len();
         }
+        let is_recent = has_only_entries && upload.is_complete && !is_log && !upload.is_snapshot_running;
         upload.is_snapshot_running &= !header.ends_snapshot;
-        self.recovery.sessions.entry(link).and_modify(|session| session.in_flight = Some(header));
+        let has_successor =
+            upload.is_snapshot_running || !upload.keys.is_empty() || (is_log && !upload.grown_links.is_empty());
+        let is_awaited =
+            has_successor || !self.recovery.barriers.is_empty() || !self.recovery.unlisted_refusals.is_empty();
+        let may_defer = !is_awaited && self.get_trustline(link).record.ledger_version >= DEFERRED_STORE_VERSION;
+        let needs_answer = !(may_defer && is_recent && upload.grown_links.is_empty());
+        self.recovery.sessions.entry(link).and_modify(|session| session.in_flight = needs_answer.then_some(header));
         self.write_value(format_link_key(PROGRESS_PREFIX, link), &progress);
-        self.send_after_write(now, link, RecoveryMessage::Store(header, bytes), is_urgent);
+        let message = match may_defer {
+            true => RecoveryMessage::DeferredStore { header, bytes, needs_answer },
+            false => RecoveryMessage::Store(header, bytes),
+        };
+        self.send_after_write(now, link, message, is_awaited || !is_recent);
     }
 
     fn collect_changes(&self, holder: LinkId, upload: &mut Upload) -> Vec<Item> {
