@@ -1,4 +1,3 @@
-# Expected failure: bug 11215
 """A client pages through /v1/outbox while the documents of another trustline are saved. The cursor is an offset, so invoices that
 are queued the whole time are on no page."""
 

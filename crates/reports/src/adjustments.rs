@@ -34,7 +34,8 @@ pub fn list_adjustments(
                WHERE kind = 4 AND booked_at <= ?1 AND (booked_at < ?1 OR position < ?2) AND entry_id BETWEEN ?3 AND ?4
                ORDER BY booked_at DESC, position DESC";
     let mut query = snapshot.connection.prepare_cached(sql)?;
-    let (mut rows, mut items) = (query.query([last_time, last_position, first_id, last_id])?, Vec::new());
+    let mut rows = query.query([last_time, last_position, first_id, last_id])?;
+    let (mut items, mut keys) = (Vec::new(), Vec::new());
     while items.len() <= limit
         && let Some(row) = rows.next()?
     {
@@ -44,8 +45,10 @@ pub fn list_adjustments(
             && (trustline.matches_peer(&filter.search) || filter.search.is_match([&number]))
         {
             let document = ListedDocument::new(snapshot, id, Time(key.0), direction, number, Amount(row.get(5)?));
+            keys.push((key, trustline.link));
             items.push((key, ListedAdjustment { document, remainder: Amount(row.get(6)?) }));
         }
     }
+    snapshot.require_page(keys.into_iter(), limit, |trustline, backlog| backlog.find_document_bound(trustline))?;
     Ok(build_page(items, limit))
 }

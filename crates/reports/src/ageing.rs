@@ -6,6 +6,7 @@ use serde::Serialize;
 use sinbrook_protocol::{Amount, Date, LinkId};
 use utoipa::ToSchema;
 
+use crate::cursor::build_page;
 use crate::database::{EntryId, InvoiceStatus, Item, ItemKind};
 use crate::lists::Filter;
 use crate::{Cursor, Direction, Page, PeerReference, ReportError, Snapshot, add_amounts};
@@ -60,7 +61,7 @@ impl AgedAmounts {
     }
 }
 
-/// Returns up to `limit` accounts in `currency` as of `today`. `cursor` has an offset.
+/// Returns up to `limit` accounts in `currency` as of `today` that follow `cursor`.
 pub fn list_ageing(
     snapshot: &Snapshot,
     filter: &Filter,
@@ -100,15 +101,14 @@ pub fn list_ageing(
         account.add_invoice(amount, overdue_days)?;
         totals[index].add_invoice(amount, overdue_days)?;
     }
-    let mut rows = Vec::from_iter(accounts.into_iter().filter(|(_, row)| row.total.max(row.credit) > Amount::ZERO));
-    rows.sort_by_key(|&((_, index), amounts)| (index, -amounts.total));
-    let offset = cursor.map_or(0, |cursor| cursor.0.max(0) as usize);
-    let next_cursor =
-        (rows.len().saturating_sub(offset) > limit).then(|| Cursor((offset + limit) as i64, 0).to_string());
-    let build_account = |((link, index), amounts): ((LinkId, usize), _)| {
+    let build_row = |((link, index), amounts): ((LinkId, usize), AgedAmounts)| {
+        // The receivables have negative ranks, and the payables the others.
+        let key = Cursor([-1, i64::MAX][index].saturating_sub(amounts.total.0), link.0.into());
         let peer = snapshot.trustlines[link.get_index()].get_peer_reference();
-        AgedAccount { peer, direction: directions[index], amounts }
+        (key, AgedAccount { peer, direction: directions[index], amounts })
     };
-    let items = rows.into_iter().skip(offset).take(limit).map(build_account).collect();
-    Ok(AgeingPage { page: Page { items, next_cursor }, receivable: totals[0], payable: totals[1] })
+    let open_accounts = accounts.into_iter().filter(|(_, row)| row.total.max(row.credit) > Amount::ZERO);
+    let mut rows = Vec::from_iter(open_accounts.map(build_row).filter(|(key, _)| Some(*key) > cursor));
+    rows.sort_by_key(|(key, _)| *key);
+    Ok(AgeingPage { page: build_page(rows, limit), receivable: totals[0], payable: totals[1] })
 }

@@ -129,6 +129,9 @@ pub fn list_cleared(
 ) -> Result<ClearedPage, ReportError> {
     let (first_time, last_time) = period.get_bounds();
     let foreign_links = Vec::from_iter(snapshot.list_foreign_trustlines(currency).map(|trustline| trustline.link.0));
+    let changed_links = (snapshot.backlogs.iter())
+        .filter(|(link, backlog)| backlog.changes_cleared_amounts || foreign_links.contains(&link.0));
+    snapshot.require_links(changed_links.map(|(link, _)| *link))?;
     let sql = "SELECT * FROM cleared WHERE minute BETWEEN ? AND ? ORDER BY minute DESC";
     let mut query = snapshot.connection.prepare(if foreign_links.is_empty() { sql } else { MINUTES_WITHOUT_LINKS })?;
     let parameters =

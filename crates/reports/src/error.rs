@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use sinbrook_protocol::{Amount, TrustlineId};
+use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 
 /// Why a list, statement or export cannot be produced.
 #[derive(Debug, thiserror::Error)]
@@ -77,6 +77,9 @@ pub enum ReportError {
     /// The books are of another version, or cover entries that the ledger does not have.
     #[error("the books do not match the ledger")]
     Diverged,
+    /// The answer depends on entries of these links that the books lack. The first links matter most.
+    #[error("the books lack entries of {} trustlines", .0.len())]
+    Unbooked(Vec<LinkId>),
     /// An entry is not valid after those that the books cover.
     #[error(transparent)]
     Rejected(#[from] sinbrook_protocol::ledger::Rejection),

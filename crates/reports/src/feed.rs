@@ -143,6 +143,9 @@ pub fn list_changes(
     let start = find_run_end(&snapshot.connection, position)?;
     let mut rows = read_entries(snapshot, ledger, start, position.saturating_add(limit as i64 + 1))?;
     let skipped_count = rows.partition_point(|(other, ..)| other.0 <= position);
+    let page_links = rows[skipped_count..].iter().map(|(_, id, _)| id.get_link());
+    let further_links = snapshot.backlogs.keys().copied().filter(|_| rows.len() - skipped_count <= limit);
+    snapshot.require_links(page_links.chain(further_links))?;
     if rows.drain(..skipped_count).next_back().map_or(start, |(other, ..)| other) != cursor {
         return Err(ReportError::CursorExpired);
     }

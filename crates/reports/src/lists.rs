@@ -7,17 +7,18 @@ use std::ops::RangeInclusive;
 use jiff::{Timestamp, civil};
 use serde::{Deserialize, Serialize};
 use sinbrook_formats::calendar::{to_civil_date, to_timestamp};
-use sinbrook_protocol::ledger::HoldReason;
+use sinbrook_protocol::ledger::{HoldReason, Side};
 use sinbrook_protocol::{Amount, Time, TrustlineId};
 use sinbrook_sqlite::sql::{query_row, query_rows};
 use utoipa::{IntoParams, ToSchema};
 
 use super::accounts::DebtPart;
+use super::backlog::{Backlog, has_credit};
 use super::cursor::{Cursor, build_page};
 use super::database::{Direction, EntryId, InvoiceStatus, Item, ItemKind};
 use super::page_scan::{Criteria, PageScan};
 use super::snapshot::Snapshot;
-use super::{Page, PeerReference, ReportError, Search};
+use super::{Page, PeerReference, ReportError, Search, Trustline};
 
 /// The filters that both lists have.
 #[derive(Default, Deserialize, IntoParams)]
@@ -196,8 +197,18 @@ pub fn list_invoices(
         Some(StatusFilter::Credited) => (Credited, Credited),
     };
     let scan = filter.start_scan(snapshot, first_status as i64..=last_status as i64, cursor, limit)?;
+    let find_bound = |trustline: &Trustline, backlog: &Backlog| match invoice_filter.status {
+        Some(StatusFilter::Unpaid) if backlog.has_other_documents => Some(Cursor::MAX),
+        None | Some(StatusFilter::Unpaid) => backlog.last_invoice_at.map(|time| Cursor(time.0, i64::MAX)),
+        Some(StatusFilter::Held | StatusFilter::AwaitingApproval) => {
+            let state = &trustline.record.state;
+            let sum_held = |side: Side| state.get_held_amount(side) + state.get_account(side).increase_amount;
+            Side::ALL.into_iter().any(|side| sum_held(side) > Amount::ZERO).then_some(Cursor::MAX)
+        }
+        Some(_) => Some(Cursor::MAX),
+    };
     let mut covered_amounts = BTreeMap::new();
-    load_page(scan.find_documents()?, limit, |id| {
+    load_page(snapshot, (scan.find_documents()?, limit), find_bound, |id| {
         let item = Item::read(&snapshot.connection, id)?;
         let covered = match covered_amounts.entry(id.get_link()) {
             Entry::Occupied(entry) => entry.into_mut(),
@@ -233,7 +244,11 @@ pub fn list_credits(
     };
     let [first_status, last_status] = kinds.map(ItemKind::get_credit_status);
     let scan = filter.start_scan(snapshot, first_status..=last_status, cursor, limit)?;
-    load_page(scan.find_documents()?, limit, |id| {
+    let find_bound = |trustline: &Trustline, backlog: &Backlog| {
+        // The rest of a set-off is listed with the time 0.
+        backlog.find_document_bound(trustline).or(has_credit(&trustline.record.state).then_some(Cursor(0, i64::MAX)))
+    };
+    load_page(snapshot, (scan.find_documents()?, limit), find_bound, |id| {
         let item = Item::read(&snapshot.connection, id)?;
         Ok(ListedCredit {
             kind: match item.kind {
@@ -259,7 +274,8 @@ pub fn list_holds(
 ) -> Result<Page<ListedHold>, ReportError> {
     let is_payment = hold_filter.reason.map(|reason| i64::from(reason == HoldReason::Payment));
     let scan = filter.start_scan(snapshot, is_payment.unwrap_or(0)..=is_payment.unwrap_or(1), cursor, limit)?;
-    load_page(scan.find_holds()?, limit, |id| {
+    let find_bound = |trustline: &Trustline, backlog: &Backlog| backlog.find_document_bound(trustline);
+    load_page(snapshot, (scan.find_holds()?, limit), find_bound, |id| {
         let sql = "SELECT number FROM held_items JOIN items ON id = item_id WHERE hold_id = ? ORDER BY item_id";
         let invoices = query_rows(&snapshot.connection, sql, [id.0], |row| row.get(0))?;
         let sql =
@@ -273,11 +289,14 @@ pub fn list_holds(
     })
 }
 
+/// See [`Snapshot::require_page`] for `find_bound`.
 fn load_page<T>(
-    keys: Vec<Cursor>,
-    limit: usize,
+    snapshot: &Snapshot,
+    (keys, limit): (Vec<Cursor>, usize),
+    find_bound: impl Fn(&Trustline, &Backlog) -> Option<Cursor>,
     mut read_item: impl FnMut(EntryId) -> Result<T, ReportError>,
 ) -> Result<Page<T>, ReportError> {
+    snapshot.require_page(keys.iter().map(|key| (*key, EntryId(key.1).get_link())), limit, find_bound)?;
     let rows = keys.into_iter().map(|key| Ok((key, read_item(EntryId(key.1))?)));
     Ok(build_page(rows.collect::<Result<_, ReportError>>()?, limit))
 }

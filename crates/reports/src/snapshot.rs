@@ -12,6 +12,7 @@ use sinbrook_sqlite::row_store::decode_column;
 use sinbrook_sqlite::sql::find_row;
 use utoipa::ToSchema;
 
+use super::backlog::Backlog;
 use super::database::{Direction, EntryId};
 use super::{LedgerReader, ReportError, Search};
 
@@ -40,7 +41,7 @@ pub struct PeerReference {
     pub account_code: Option<String>,
 }
 
-/// The books at one moment, with the trustlines that they cover exactly.
+/// The books at one moment. They cover exactly the records of the trustlines in the [scope](crate::QueryScope) of the query.
 pub struct Snapshot {
     pub(crate) connection: Connection,
     pub(super) own_key: PublicKey,
@@ -48,6 +49,8 @@ pub struct Snapshot {
     pub(super) generation: u64,
     /// Indexed by link.
     pub trustlines: Vec<Trustline>,
+    /// The links whose records are ahead of the books, in a query with [`QueryScope::OnDemand`](crate::QueryScope).
+    pub(super) backlogs: BTreeMap<LinkId, Backlog>,
 }
 
 impl Trustline {
@@ -170,6 +173,11 @@ impl Trustline {
 }
 
 impl Snapshot {
+    /// Reads every page, so that damage is found before a user's query meets it.
+    pub fn check_pages(&self) -> Result<(), ReportError> {
+        Ok(self.connection.query_row("SELECT count(*) FROM dbstat", [], |_| Ok(()))?)
+    }
+
     pub(super) fn get_trustline(&self, entry: EntryId) -> &Trustline {
         &self.trustlines[entry.get_link().get_index()]
     }

@@ -1,6 +1,6 @@
 //! The firm's own bank account, and the approval of its suppliers' accounts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ use sinbrook_store::local_settings::{BankApproval, LocalSettings, StatedBankDeta
 use utoipa::{IntoParams, ToSchema};
 
 use crate::links::build_peer_reference;
-use crate::{ErrorCode, PageQuery, Service, ServiceError};
+use crate::{ErrorCode, PageQuery, Service, ServiceError, SortKey};
 
 /// The least time between two searches for customers that lack the details.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -202,8 +202,13 @@ impl Service {
             state.is_none_or(|state| state == *own_state)
                 && search.is_match([&peer.peer_name, peer.account_code.as_deref().unwrap_or_default()])
         });
-        accounts.sort_by_key(|account| account.state as u8);
-        page.select_page(accounts.into_iter(), |account| account)
+        let read_links =
+            |node: &Node| BTreeMap::from_iter(node.iter_links().map(|link| (node.get_trustline(link).id, link)));
+        let links = self.engine.read_uncommitted(read_links).await;
+        let get_key = |account: &SupplierAccount| {
+            SortKey(account.state as i64, links[&account.peer.trustline_id].0.to_be_bytes().into())
+        };
+        page.select_page(accounts, get_key, |account| account)
     }
 
     /// Returns the trustlines `ids`, or else each firm that has bank details or open invoices to this one.

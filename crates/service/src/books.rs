@@ -1,5 +1,6 @@
-//! When the books catch up: before each read, and in the background once their file exists.
+//! When the books catch up: before each read as far as it needs, and in the background once their file exists.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, Mutex, Once};
@@ -12,7 +13,7 @@ use sinbrook_protocol::ledger::Side;
 use sinbrook_protocol::storage::TrustlineRecord;
 use sinbrook_protocol::{PublicKey, Time, TrustlineId};
 use sinbrook_reports::exports::{LegacyExports, SetOffExports};
-use sinbrook_reports::{LedgerReader, Projection, ReportError, Snapshot, Trustline};
+use sinbrook_reports::{LedgerReader, Projection, QueryScope, ReportError, Snapshot};
 use sinbrook_store::config::ConfigError;
 use sinbrook_store::database::Reader;
 use sinbrook_store::local_settings::LocalSettings;
@@ -35,6 +36,9 @@ pub struct ReportDatabase {
     local_settings: Arc<SettingsStore>,
     /// Held from the snapshot of an export until it is recorded, so that the next export sees that record.
     pub export_lock: Mutex<()>,
+    /// Held while the background task or a page of all trustlines catches up. The next such page waits here, where it
+    /// takes none of the threads for queries.
+    pub catch_up_queue: Arc<tokio::sync::Mutex<()>>,
     background_start: Once,
 }
 
@@ -54,6 +58,7 @@ impl ReportDatabase {
             engine,
             local_settings,
             export_lock: Mutex::new(()),
+            catch_up_queue: Arc::default(),
             background_start: Once::new(),
         });
         if books.projection.has_file() {
@@ -68,19 +73,27 @@ impl ReportDatabase {
         ledger: &Reader,
         query: impl Fn(&Snapshot) -> Result<T, ReportError>,
     ) -> Result<T, ReportError> {
+        self.run_scoped_query(ledger, QueryScope::All, query)
+    }
+
+    /// Does the same on books that have only the entries of `scope` for certain.
+    pub fn run_scoped_query<T>(
+        self: &Arc<Self>,
+        ledger: &Reader,
+        scope: QueryScope,
+        query: impl Fn(&Snapshot) -> Result<T, ReportError>,
+    ) -> Result<T, ReportError> {
         self.start_following();
-        let run_once = || {
-            let mut snapshot = self.catch_up(ledger)?;
-            Trustline::set_account_codes(&mut snapshot.trustlines, &self.local_settings.get().account_codes);
-            query(&snapshot).inspect_err(|error| self.projection.discard_if_damaged(snapshot, error))
-        };
+        let (departures, local_settings) = (self.read_departures(ledger)?, self.local_settings.get());
+        let run_once =
+            || self.projection.run_query(ledger, (&departures, &local_settings.account_codes), scope, &query);
         match run_once() {
             Err(error) if error.needs_rebuild() => run_once(),
             result => result,
         }
     }
 
-    fn catch_up(&self, ledger: &Reader) -> Result<Snapshot, ReportError> {
+    fn read_departures(&self, ledger: &Reader) -> Result<BTreeMap<TrustlineId, Time>, ReportError> {
         let local_settings = self.local_settings.get();
         let write_offs = local_settings.write_offs.iter().map(|(id, write_off)| (*id, write_off.written_off_at));
         let has_blocks = local_settings.peer_keys.values().any(|keys| keys.block.is_some())
@@ -96,7 +109,7 @@ impl ReportDatabase {
             Some((id, local_settings.find_key_block(id, key)?.blocked_at))
         });
         let departures = blocks.chain(write_offs).map(|(id, time)| (id, Time(time.as_microsecond())));
-        self.projection.catch_up(ledger, &departures.collect())
+        Ok(departures.collect())
     }
 
     /// See [`Projection::sync_commits`].
@@ -151,13 +164,19 @@ impl ReportDatabase {
         // The books may be behind from an earlier run.
         commits.mark_changed();
         bookings.mark_changed();
+        let mut is_checked = false;
         while commits.changed().await.is_ok() {
             tokio::time::timeout(LIFT_CATCH_UP_DELAY, bookings.changed()).await.ok();
             self.wait_until_burst_ends().await;
             commits.mark_unchanged();
             bookings.mark_unchanged();
-            let books = self.clone();
-            let catch_up = move || books.catch_up(&Reader::open(&books.data_directory)?).map(drop);
+            let (books, guard) = (self.clone(), Cell::new(Some(self.catch_up_queue.clone().lock_owned().await)));
+            let was_checked = std::mem::replace(&mut is_checked, true);
+            let check_pages = move |snapshot: &Snapshot| {
+                guard.take();
+                if was_checked { Ok(()) } else { snapshot.check_pages() }
+            };
+            let catch_up = move || books.run_query(&Reader::open(&books.data_directory)?, check_pages);
             if self.projection.has_file()
                 && let Ok(Err(error)) = tokio::task::spawn_blocking(catch_up).await
             {

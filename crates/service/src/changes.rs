@@ -4,8 +4,8 @@ use serde::Serialize;
 use sinbrook_protocol::Node;
 use sinbrook_protocol::ledger::{Document, Rejection, Submission};
 use sinbrook_protocol::storage::Refusal;
-use sinbrook_reports::Cursor;
 use sinbrook_reports::feed::{self, ChangePage};
+use sinbrook_reports::{Cursor, QueryScope, ReportError};
 use sinbrook_store::database::Reader;
 use utoipa::ToSchema;
 
@@ -29,17 +29,13 @@ impl Service {
     pub async fn list_changes(&self, page: PageQuery) -> Result<FeedPage, ServiceError> {
         let (limit, [entry_page, refusal_page]) = (page.get_limit()?, page.split_cursor(CURSOR_SEPARATOR));
         let cursor = refusal_page.parse_cursor()?;
-        let books = self.books.clone();
-        let mut entries = self
-            .read_report_page(entry_page, None, move |snapshot, ledger, cursor, limit| {
-                let page = feed::list_changes(snapshot, ledger, cursor, limit)?;
-                // After a power loss the books would apply unsynced entries in another order, which expires a cursor.
-                if page.next_cursor != cursor.unwrap_or_default().to_string() {
-                    books.sync_commits()?;
-                }
-                Ok(page)
-            })
-            .await?;
+        let old_cursor = entry_page.parse_cursor::<Cursor>()?.unwrap_or_default().to_string();
+        let mut entries = self.read_report_page(entry_page, (None, QueryScope::OnDemand), feed::list_changes).await?;
+        // After a power loss the books would apply unsynced entries in another order, which expires a cursor.
+        if entries.page.next_cursor != old_cursor {
+            let books = self.books.clone();
+            self.run_blocking(move || books.sync_commits()).await?.map_err(ReportError::from)?;
+        }
         let mut refusals = self.read_ledger(move |ledger| read_refusals(ledger, cursor, limit + 1)).await?;
         entries.page.has_more |= refusals.len() > limit;
         refusals.truncate(limit);

@@ -9,7 +9,8 @@ use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::TrustlineId;
 use sinbrook_reports::exports::SetOffExports;
 use sinbrook_reports::{
-    CompletenessOptions, ExportScope, FileKind, LinkStatus, Period, ReportError, Snapshot, check_completeness,
+    CompletenessOptions, ExportScope, FileKind, LinkStatus, Period, QueryScope, ReportError, Snapshot,
+    check_completeness,
 };
 use sinbrook_store::database::Reader;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
@@ -116,7 +117,9 @@ impl Download {
         let _guard = is_export.then(|| service.books.export_lock.lock().unwrap_or_else(PoisonError::into_inner));
         // The snapshot follows this reading, so it has all that was saved by then.
         let (ledger, period, now) = (&Reader::open(&service.data_directory)?, self.period, read_wall_clock());
-        Ok(service.books.run_query(ledger, |snapshot| {
+        // The records of exports cover all trustlines.
+        let query_scope = self.trustline_id.filter(|_| !is_export).map_or(QueryScope::All, QueryScope::Trustline);
+        Ok(service.books.run_scoped_query(ledger, query_scope, |snapshot| {
             let link = snapshot.find_link(self.trustline_id)?;
             let scope = &ExportScope { link, period, statuses, now };
             let exports = &if is_export { service.books.read_exports(snapshot)? } else { SetOffExports::default() };

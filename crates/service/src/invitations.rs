@@ -15,7 +15,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::account_codes::check_promised_code;
 use crate::issuing::remove_expired_records;
-use crate::{ErrorCode, InvitationRequest, PageQuery, Service, ServiceError};
+use crate::{ErrorCode, InvitationRequest, PageQuery, Service, ServiceError, SortKey};
 
 #[derive(Serialize, ToSchema)]
 #[schema(as = InvitationState)]
@@ -154,9 +154,10 @@ impl Service {
                 && filter.search.is_match(texts.map(|text| text.map_or("", String::as_str)))
         };
         let read_page = move |node: &Node| {
-            let mut records = Vec::from_iter(local_settings.invitations.values().filter(is_listed));
-            records.sort_by_key(|record| std::cmp::Reverse(record.created_at));
-            page.select_page(records.into_iter(), |record| {
+            let records = local_settings.invitations.iter().filter(|(_, record)| is_listed(record));
+            let get_key =
+                |(id, record): &(&String, &InvitationRecord)| SortKey(!record.created_at.0, id.as_bytes().into());
+            page.select_page(records, get_key, |(_, record)| {
                 let mut item = describe_invitation(record, filter.include_text);
                 if let Some(link) = item.trustline_id.and_then(|id| node.find_link(id)) {
                     let view = node.get_trustline(link);

@@ -88,7 +88,7 @@ pub use invitations::{AcceptReceipt, AcceptRequest, InvitationFilter, Invitation
 pub use issuing::InvitationRequest;
 pub use keys::KeyApproval;
 pub use outbox::{DocumentFilter, QueuedDocument, RefusedDocument};
-pub use page::PageQuery;
+pub use page::{PageQuery, SortKey};
 pub use reports::CheckedPage;
 pub use reservations::ReservationItem;
 pub use sinbrook_reconciliation::payments::AccountView;
@@ -123,6 +123,7 @@ pub struct Service {
     notification_tasks: std::sync::Mutex<tokio::task::JoinSet<()>>,
     connector: connector::ConnectorState,
     plan_lock: Arc<Mutex<()>>,
+    unpaid_bills: Mutex<payment_runs::attention::UnpaidBillCache>,
     blocking_tasks: Arc<Semaphore>,
     /// Only a directory of an earlier release has them.
     waiting_credits: std::sync::Mutex<transfers::WaitingCreditState>,
@@ -167,6 +168,7 @@ impl Service {
             notification_tasks: Default::default(),
             connector: Default::default(),
             plan_lock: Arc::default(),
+            unpaid_bills: Mutex::default(),
             waiting_credits: Default::default(),
             blocking_tasks: Arc::new(Semaphore::new(MAX_BLOCKING_TASKS.min(get_file_task_count() / 2))),
         });

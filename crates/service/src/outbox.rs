@@ -19,7 +19,7 @@ use crate::error::explain_refusal;
 use crate::links::{build_peer_reference, find_link};
 use crate::logins::Caller;
 use crate::receipt::find_queue_reason;
-use crate::{ErrorCode, PageQuery, Service, ServiceError};
+use crate::{ErrorCode, PageQuery, Service, ServiceError, SortKey};
 
 /// The refusals that one turn of the engine filters.
 const REFUSAL_CHUNK_SIZE: usize = 1024;
@@ -176,7 +176,8 @@ impl Service {
                 .flat_map(|link| node.list_outbox(link).map(move |pending| (link, pending)))
                 .filter(|(_, pending)| includes_invoices || pending.document.get_kind() != DocumentKind::Invoice)
                 .filter(|(link, pending)| filter.is_match(&node.get_trustline(*link), pending.document));
-            page.select_page(documents, |(link, PendingView { position, document, reason, can_withdraw, .. })| {
+            let rows = documents.map(|row| (SortKey(row.0.0.into(), row.1.position.to_be_bytes().into()), row));
+            page.select_sorted_page(rows, |(link, PendingView { position, document, reason, can_withdraw, .. })| {
                 let trustline = node.get_trustline(link);
                 let is_logged = node.find_document(link, &document.get_key(trustline.side)).is_some();
                 QueuedDocument {

@@ -1,5 +1,6 @@
 //! Pagination of lists.
 
+use std::fmt;
 use std::str::FromStr;
 
 use serde::Deserialize;
@@ -45,15 +46,71 @@ impl PageQuery {
         self.cursor.as_deref().filter(|cursor| !cursor.is_empty()).map(parse).transpose()
     }
 
-    /// Returns the requested page of `items`, for a list whose cursor is an offset.
+    /// Returns the requested page of `items` in the order of their keys.
     pub fn select_page<T, U>(
         &self,
-        items: impl Iterator<Item = T>,
+        items: impl IntoIterator<Item = T>,
+        get_key: impl Fn(&T) -> SortKey,
         convert: impl FnMut(T) -> U,
     ) -> Result<Page<U>, ServiceError> {
-        let (offset, limit): (usize, _) = (self.parse_cursor()?.unwrap_or(0), self.get_limit()?);
-        let mut rest = items.skip(offset);
-        let items = rest.by_ref().take(limit).map(convert).collect();
-        Ok(Page { items, next_cursor: rest.next().map(|_| (offset + limit).to_string()) })
+        let mut rows = Vec::from_iter(items.into_iter().map(|item| (get_key(&item), item)));
+        rows.sort_by(|first, second| first.0.cmp(&second.0));
+        self.select_sorted_page(rows.into_iter(), convert)
+    }
+
+    /// Does the same for `rows` that are in that order, and reads none after the next page's first.
+    pub(crate) fn select_sorted_page<T, U>(
+        &self,
+        rows: impl Iterator<Item = (SortKey, T)>,
+        mut convert: impl FnMut(T) -> U,
+    ) -> Result<Page<U>, ServiceError> {
+        let (cursor, limit) = (self.parse_cursor::<SortKey>()?, self.get_limit()?);
+        let mut rest = rows.skip_while(|(key, _)| Some(key) < cursor.as_ref());
+        let items = rest.by_ref().take(limit).map(|(_, item)| convert(item)).collect();
+        Ok(Page { items, next_cursor: rest.next().map(|(key, _)| key.to_string()) })
+    }
+}
+
+/// The position of an item in its list: a rank, and bytes that order the items of one rank. It must be unique, and must not
+/// depend on other items. A cursor is the key of its page's first item, so no change of other items moves an item between pages.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SortKey(pub i64, pub Vec<u8>);
+
+impl fmt::Display for SortKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}{}{}", self.0, if self.1.is_empty() { "" } else { "_" }, hex::encode(&self.1))
+    }
+}
+
+impl FromStr for SortKey {
+    type Err = Box<dyn std::error::Error>;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (rank, bytes) = text.split_once('_').unwrap_or((text, ""));
+        Ok(Self(rank.parse()?, hex::decode(bytes)?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unchanged_items_are_on_one_page_whatever_is_added_or_removed_between_pages() {
+        let get_key = |item: &i64| SortKey(item.div_euclid(3), item.rem_euclid(3).to_be_bytes().into());
+        for changed_mask in 0..1 << 8 {
+            let (mut query, mut listed) = (PageQuery { limit: Some(2), cursor: None }, Vec::new());
+            for page_index in 0.. {
+                // The odd items come and go.
+                let is_present = |item: &i64| item % 2 == 0 || changed_mask >> ((item + 8) / 2) & 1 == page_index % 2;
+                let page = query.select_page((-8..8).rev().filter(is_present), get_key, |item| item).unwrap();
+                listed.extend(page.items.into_iter().filter(|item| item % 2 == 0));
+                query.cursor = page.next_cursor;
+                if query.cursor.is_none() {
+                    break;
+                }
+            }
+            assert_eq!(listed, Vec::from_iter((-8..8).step_by(2)));
+        }
     }
 }

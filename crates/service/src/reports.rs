@@ -1,12 +1,16 @@
 //! The lists that derive from the ledger.
 
+use std::cell::Cell;
+
 use serde::Serialize;
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::node::PeerClearing;
 use sinbrook_protocol::{LinkId, Node, Signer, TrustlineId};
 use sinbrook_reports::attention::{self, AttentionFilter, AttentionItem, NodeStatus};
 use sinbrook_reports::connection::DisconnectionCause;
-use sinbrook_reports::{Cursor, LedgerReader, LinkStatus, Page, PeerOutage, ReportError, Snapshot, Trustline};
+use sinbrook_reports::{
+    Cursor, LedgerReader, LinkStatus, Page, PeerOutage, QueryScope, ReportError, Snapshot, Trustline,
+};
 use sinbrook_store::database::Reader;
 use utoipa::ToSchema;
 
@@ -25,11 +29,12 @@ pub struct CheckedPage<T> {
 }
 
 impl Service {
-    /// Runs `list` with the cursor and the limit of `page`. The page covers `trustline_id`, or all trustlines.
+    /// Runs `list` with the cursor and the limit of `page`. The page covers `trustline_id`, or else all
+    /// trustlines, of which it needs those of `scope`.
     pub async fn read_report_page<T: Send + 'static>(
         &self,
         page: PageQuery,
-        trustline_id: Option<TrustlineId>,
+        (trustline_id, scope): (Option<TrustlineId>, QueryScope),
         list: impl Fn(&Snapshot, &dyn LedgerReader, Option<Cursor>, usize) -> Result<T, ReportError> + Send + 'static,
     ) -> Result<CheckedPage<T>, ServiceError> {
         let (cursor, limit) = (page.parse_cursor()?, page.get_limit()?);
@@ -49,8 +54,16 @@ impl Service {
         };
         let (books, stale_trustline_count) =
             (self.books.clone(), self.engine.read_uncommitted(count_stale_trustlines).await);
+        let scope = trustline_id.map_or(scope, QueryScope::Trustline);
+        let guard = Cell::new(match scope {
+            QueryScope::All => Some(books.catch_up_queue.clone().lock_owned().await),
+            _ => None,
+        });
         let query = move |ledger: &Reader| {
-            let page = books.run_query(ledger, |snapshot| list(snapshot, ledger, cursor, limit))?;
+            let page = books.run_scoped_query(ledger, scope, |snapshot| {
+                guard.take();
+                list(snapshot, ledger, cursor, limit)
+            })?;
             Ok(CheckedPage { page, stale_trustline_count })
         };
         self.read_ledger(query).await

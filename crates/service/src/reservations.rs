@@ -12,7 +12,7 @@ use sinbrook_store::local_settings::LocalSettings;
 use utoipa::ToSchema;
 
 use crate::links::build_peer_reference;
-use crate::{PageQuery, Service, ServiceError};
+use crate::{PageQuery, Service, ServiceError, SortKey};
 
 /// An amount of debt that a lift has reserved, and has neither set off nor released.
 #[derive(Serialize, ToSchema)]
@@ -48,10 +48,11 @@ impl Service {
         let (now, local_settings) = (self.engine.read_time(), self.local_settings.get());
         let read_page = move |node: &Node| {
             let reservations = node.list_reservations(now).into_iter().filter(|status| status.age >= min_age);
-            page.select_page(
-                reservations.filter_map(|status| describe_reservation(node, &local_settings, status)),
-                |item| item,
-            )
+            let items = reservations.filter_map(|status| describe_reservation(node, &local_settings, status));
+            let get_key = |item: &ReservationItem| {
+                SortKey(item.reserved_at.as_microsecond(), [&item.lift_id.0[..], &item.peer.trustline_id.0].concat())
+            };
+            page.select_page(items, get_key, |item| item)
         };
         self.engine.read(read_page).await
     }

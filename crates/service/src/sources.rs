@@ -156,7 +156,7 @@ impl Service {
     /// Fails if a credit note waits for the next complete export, because no other source would book it.
     async fn check_pending_credit_notes(&self) -> Result<(), ServiceError> {
         let filter = TransferFilter { state: TransferState::Pending, ..TransferFilter::default() };
-        let transfers = self.list_transfers(filter, 0, usize::MAX).await?;
+        let transfers = self.list_transfers(filter, None, usize::MAX).await?.items;
         match transfers.iter().find(|transfer| transfer.credit.origin == CreditOrigin::CreditNote) {
             None => Ok(()),
             Some(Transfer { id, number, peer_name, .. }) => Err(ServiceError::invalid(format!(

@@ -13,7 +13,7 @@ use sinbrook_reports::{Direction, FirmHistory, Page};
 use sinbrook_store::database::Reader;
 use utoipa::ToSchema;
 
-use crate::{PageQuery, Service, ServiceError};
+use crate::{PageQuery, Service, ServiceError, SortKey};
 
 /// A lift that finished differently on this firm's two trustlines, because failures outlasted its deadlines.
 #[derive(Serialize, ToSchema)]
@@ -63,8 +63,10 @@ impl Service {
             let overdue = awaited.into_iter().filter(|set_off| set_off.deadline <= now);
             let mut splits: Vec<_> = overdue.map(|set_off| (set_off.to_split(), Some(set_off.edge.link))).collect();
             splits.extend(reader.read_splits()?.into_iter().map(|split| (split, None)));
-            splits.sort_by_key(|(split, _)| split.detected_at);
-            let Page { items, next_cursor } = page.select_page(splits.into_iter(), |(split, awaited_link)| {
+            let get_key = |(split, awaited_link): &(Split, Option<LinkId>)| {
+                SortKey(split.detected_at.0, [&split.lift_id.0[..], &[awaited_link.is_none().into()]].concat())
+            };
+            let Page { items, next_cursor } = page.select_page(splits, get_key, |(split, awaited_link)| {
                 describe_split(reader, own_key, &split, awaited_link)
             })?;
             Ok(Page { items: items.into_iter().collect::<Result<_, _>>()?, next_cursor })

@@ -1,6 +1,5 @@
 //! Listing and deciding the open transfers, and converting those of earlier releases.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -11,13 +10,13 @@ use sinbrook_protocol::{Amount, TrustlineId};
 use sinbrook_reconciliation::payments::{
     ArchivedTransfer, PaymentRequest, Resolution, Transfer, UnassignedCredit, WaitingCredits,
 };
-use sinbrook_reports::Search;
+use sinbrook_reports::{Page, Search};
 use sinbrook_store::local_settings::LocalSettings;
 use sinbrook_store::transfer_archive::{has_file, read_messages, read_unassigned_transfers, read_unfinished_transfers};
 use utoipa::{IntoParams, ToSchema};
 
 use super::requests::{DocumentRequest, PaymentDecision};
-use super::{Service, ServiceError};
+use super::{Service, ServiceError, SortKey};
 
 /// How often the conversion looks for the trustlines that it waits for.
 const CONVERSION_INTERVAL: Duration = Duration::from_secs(1);
@@ -74,13 +73,13 @@ pub(crate) struct WaitingCreditState {
 }
 
 impl Service {
-    /// Returns up to `limit` open transfers after `offset` of them, newest first.
+    /// Returns a page of up to `limit` open transfers from `cursor` on, newest first.
     pub async fn list_transfers(
         &self,
         filter: TransferFilter,
-        offset: usize,
+        cursor: Option<SortKey>,
         limit: usize,
-    ) -> Result<Vec<Transfer>, ServiceError> {
+    ) -> Result<Page<Transfer>, ServiceError> {
         let views = self.read_selected_accounts(filter.trustline_id.map(|id| [id].into())).await;
         let data_directory = self.data_directory.clone();
         self.read_ledger(move |ledger| {
@@ -97,9 +96,11 @@ impl Service {
                     != if transfer.needs_decision { TransferState::Pending } else { TransferState::Undecided }
                     && filter.search.is_match(texts.map(String::as_str))
                 {
-                    newest.insert((Reverse(transfer.value_date), transfer.id.clone()), transfer);
+                    let rank = -transfer.value_date.duration_since(jiff::civil::Date::ZERO).as_hours() / 24;
+                    let key = SortKey(rank, transfer.id.as_bytes().into());
+                    newest.extend((Some(&key) >= cursor.as_ref()).then_some((key, transfer)));
                 }
-                if newest.len() > offset.saturating_add(limit) {
+                if newest.len() > limit.saturating_add(1) {
                     newest.pop_last();
                 }
             };
@@ -107,13 +108,14 @@ impl Service {
                 view.read(ledger, |account| account.visit_transfers(&mut add_transfer))
                     .map_err(ServiceError::internal)?;
             }
-            let mut transfers = Vec::from_iter(newest.into_values().skip(offset));
+            let next_cursor = newest.keys().nth(limit).map(ToString::to_string);
+            let mut transfers = Vec::from_iter(newest.into_values().take(limit));
             // The message of an earlier release may name other firms, so the log does not have it.
             let messages = read_messages(&data_directory, transfers.iter().map(|transfer| &*transfer.id));
             for (transfer, message) in transfers.iter_mut().zip(messages.unwrap_or_default()) {
                 transfer.message = message.unwrap_or(std::mem::take(&mut transfer.message));
             }
-            Ok(transfers)
+            Ok(Page { items: transfers, next_cursor })
         })
         .await
     }

@@ -18,7 +18,7 @@ use crate::clearing_state::describe_clearing;
 use crate::error::find_closing_firms;
 use crate::links::{find_caught_up_link, find_link};
 use crate::own_side::list_pending_changes;
-use crate::{PageQuery, Service, ServiceError};
+use crate::{PageQuery, Service, ServiceError, SortKey};
 
 #[derive(Clone, Copy, Default, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -95,18 +95,18 @@ fn select_trustlines(
         let account_code = local_settings.account_codes.get(&view.id).map_or("", String::as_str);
         query.search.is_match([view.get_peer_name(), account_code])
     };
-    let mut links: Vec<_> = node.iter_links().filter(is_match).collect();
-    links.sort_by_cached_key(|&link| {
+    let get_key = |&link: &LinkId| {
         let view = node.get_trustline(link);
         let own_debt = view.record.state.get_debt(view.side);
-        match query.order {
-            Order::Added => Amount::ZERO,
+        let rank = match query.order {
+            Order::Added => return SortKey(link.0.into(), Vec::new()),
             Order::Exposure => -own_debt.abs(),
             Order::Receivable => own_debt,
             Order::Payable => -own_debt,
-        }
-    });
-    page.select_page(links.into_iter(), |link| describe_trustline(node, link, service))
+        };
+        SortKey(rank.0, link.0.to_be_bytes().into())
+    };
+    page.select_page(node.iter_links().filter(is_match), get_key, |link| describe_trustline(node, link, service))
 }
 
 fn describe_trustline(node: &Node, link: LinkId, service: &Service) -> Trustline {

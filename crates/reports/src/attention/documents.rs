@@ -4,7 +4,7 @@ use sinbrook_protocol::Time;
 use sinbrook_protocol::ledger::{DocumentKey, DocumentKind, Rejection, UncoveredAnnouncement};
 use sinbrook_protocol::storage::Refusal;
 
-use super::{AttentionItem, AttentionKind, Collector, ForcedWithdrawal};
+use super::{AttentionItem, AttentionKind, Collector, ForcedWithdrawal, compute_order};
 use crate::{Cursor, LedgerReader, ReportError, Trustline};
 
 /// The number of refusals that are read from the ledger at a time.
@@ -49,7 +49,6 @@ impl Collector<'_> {
         ledger: &dyn LedgerReader,
         trustline: &Trustline,
         &ForcedWithdrawal { kind, ref number, amount, .. }: &ForcedWithdrawal,
-        order: i64,
         oldest_time: Time,
     ) -> Result<(), ReportError> {
         let key = DocumentKey { issuer: trustline.side, kind, number: number.clone() };
@@ -63,6 +62,7 @@ impl Collector<'_> {
                 trustline.get_peer_label()
             );
             let item = AttentionItem::new(AttentionKind::WithdrawnDocumentSaved, trustline, saved_amount, message);
+            let order = -compute_order(record.booked_at, number.as_bytes());
             self.add_item(order, AttentionItem { number: Some(key.number), ..item.with_since(record.booked_at) });
         }
         Ok(())

@@ -165,11 +165,14 @@ pub struct NodeStatus<'a> {
 }
 
 /// A payment run or bills that need a person.
+#[derive(Clone)]
 pub struct PaymentProblem {
     /// The kind of its item.
     pub kind: AttentionKind,
     /// The trustline with the supplier of the bills.
     pub trustline_id: Option<TrustlineId>,
+    /// Its position among the items of `kind`, which no other item changes.
+    pub order: i64,
     /// The id of the run, or the number of the oldest of the bills.
     pub number: String,
     /// What is unpaid.
@@ -223,27 +226,26 @@ pub fn list_attention(
     for (split, index) in ledger.read_splits()?.iter().zip(0..).filter(|(split, _)| split.detected_at >= oldest_time) {
         collector.add_split(trustlines, split, index);
     }
-    for (set_off, index) in
-        list_awaited_set_offs(ledger)?.iter().zip(1..).filter(|(set_off, _)| set_off.deadline <= now)
-    {
+    for set_off in list_awaited_set_offs(ledger)?.iter().filter(|set_off| set_off.deadline <= now) {
         let link_index = set_off.edge.link.get_index();
         if let Some((trustline, LinkStatus { is_written_off: false, .. })) =
             trustlines.get(link_index).zip(statuses.get(link_index))
         {
-            collector.add_item(index, describe_overdue_set_off(trustline, set_off));
+            let order = compute_order(set_off.deadline, &set_off.lift_id.0);
+            collector.add_item(order, describe_overdue_set_off(trustline, set_off));
         }
     }
-    for (withdrawal, index) in withdrawals.iter().zip(0..) {
+    for withdrawal in withdrawals {
         if let Some(trustline) = trustlines.iter().find(|trustline| trustline.id == withdrawal.trustline_id) {
-            collector.add_withdrawal(ledger, trustline, withdrawal, -index, oldest_time)?;
+            collector.add_withdrawal(ledger, trustline, withdrawal, oldest_time)?;
         }
     }
     let indexes = BTreeMap::from_iter(trustlines.iter().zip(0..).map(|(trustline, index)| (trustline.id, index)));
-    for (PaymentProblem { kind, trustline_id, number, amount, message }, order) in payment_problems.iter().zip(0..) {
+    for PaymentProblem { kind, trustline_id, order, number, amount, message } in payment_problems {
         let index: usize = trustline_id.and_then(|id| indexes.get(&id).copied()).unwrap_or_default();
         if trustline_id.is_none() || statuses.get(index).is_some_and(|status| !status.is_written_off) {
             let item = AttentionItem::for_node(*kind, &trustlines[index..], message);
-            collector.add_item(order, AttentionItem { number: Some(number.clone()), amount: Some(*amount), ..item });
+            collector.add_item(*order, AttentionItem { number: Some(number.clone()), amount: Some(*amount), ..item });
         }
     }
     if is_restored {
@@ -293,8 +295,14 @@ pub fn list_attention(
     Ok(build_page(collector.rows, limit))
 }
 
+/// Returns an order by the millisecond of `time`, and then by a hash of `identity`.
+fn compute_order(time: Time, identity: &[u8]) -> i64 {
+    let [first, second, third, ..] = sinbrook_protocol::Digest::compute(&[identity]).0;
+    (time.0 / 1_000) << 20 | i64::from_be_bytes([0, 0, 0, 0, 0, first >> 4, second, third])
+}
+
 impl Collector<'_> {
-    /// `order` sorts the items of one kind.
+    /// `order` sorts the items of one kind. It is in cursors, so it must not depend on other items.
     fn add_item(&mut self, order: i64, item: AttentionItem) {
         let key = Cursor(item.kind as i64, order);
         if Some(key) > self.cursor

@@ -4,7 +4,7 @@ use jiff::civil;
 use rusqlite::params;
 use serde::{Deserialize, Serialize};
 use sinbrook_formats::calendar::to_civil_date;
-use sinbrook_protocol::{Time, TrustlineId};
+use sinbrook_protocol::{LinkId, Time, TrustlineId};
 use sinbrook_sqlite::sql::query_rows;
 use utoipa::{IntoParams, ToSchema};
 
@@ -77,5 +77,10 @@ pub fn list_notices(
         (Cursor(row.date.0.into(), row.link.0.into()), notice)
     };
     let rows = query_rows(&snapshot.connection, &sql, parameters, |row| NoticeRow::from_row(row).map(describe_row))?;
+    let find_bound = |trustline: &Trustline, _: &_| {
+        let date = trustline.record.state.booked_at.get_date();
+        is_match(&trustline).then_some(Cursor(date.0.into(), trustline.link.0.into()))
+    };
+    snapshot.require_page(rows.iter().map(|(key, _)| (*key, LinkId(key.1 as u32))), limit, find_bound)?;
     Ok(build_page(rows, limit))
 }

@@ -5,45 +5,73 @@ mod item_buffer;
 mod recorder;
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{self, AtomicU64};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
 use std::{fs, io};
 
 use rusqlite::{Connection, ErrorCode, OpenFlags, params};
 use sinbrook_platform::disk::{open_for_sync, replace_file};
 use sinbrook_platform::files::{build_private_options, create_private_file};
 use sinbrook_protocol::ledger::{DateConfirmations, DocumentKey, Head, Operation, Side, TrustlineState};
-use sinbrook_protocol::{Digest, PublicKey, Time, TrustlineId, wire};
+use sinbrook_protocol::{Digest, LinkId, PublicKey, Time, TrustlineId, wire};
 use sinbrook_sqlite::checksums::{lacks_checksums, open_checked_database};
 use sinbrook_sqlite::row_store::{self, TABLE as ROW_TABLE};
 use sinbrook_sqlite::sql::{execute_statement, query_rows};
 
 pub(super) use self::booked_log::BookedLog;
+use super::backlog::Backlog;
 use super::database::{EntryId, FORMAT_VERSION, TABLES};
 use super::feed::{copy_feed, extend_feed, read_feed_end};
 use super::snapshot::read_state;
 use super::{LedgerReader, ReportError, Snapshot, Trustline};
 
-/// A transaction ends with the first trustline that takes it above this number of entries.
-const TRANSACTION_SIZE: u64 = 50_000;
+/// A transaction ends with the first trustline that takes it above this number of changed rows.
+const TRANSACTION_SIZE: u64 = 200_000;
+/// The rows that [`Projection::catch_up`] changes before it lets a waiting query go first, so that queries cannot starve it.
+const MIN_SLICE_SIZE: u64 = 10_000;
+/// The number of links that are booked before a query is first repeated. It doubles with each repetition.
+const FIRST_BATCH_SIZE: usize = 32;
 /// The suffix of new books until they have the feed of the old ones.
 const STAGING_SUFFIX: &str = "-new";
 
-/// The derived database of one node. Nothing is opened or created before the first `catch_up`.
+/// The trustlines that a query needs up to date.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum QueryScope {
+    /// All of them.
+    All,
+    /// This one. The query must read no other.
+    Trustline(TrustlineId),
+    /// Those that the query names. Only the lists of invoices, credits, holds, adjustments, notices, cleared debt and
+    /// changes do that.
+    OnDemand,
+}
+
+/// The derived database of one node. Nothing is opened or created before the first query.
 pub struct Projection {
     data_directory: PathBuf,
     own_key: PublicKey,
-    writer: Mutex<Option<Connection>>,
+    /// Held for a whole `catch_up`, so that only other queries interrupt one.
+    catch_up_lock: Mutex<()>,
+    /// Held while waiting for `writer`. It shows that a thread waits, and lets it precede the one that releases `writer`.
+    writer_queue: Mutex<()>,
+    writer: Mutex<Option<Writer>>,
     /// The number of times that the files were deleted. It is accessed only under the lock of `writer`.
     generation: AtomicU64,
+}
+
+struct Writer {
+    connection: Connection,
+    /// The summaries of earlier queries, each with the head up to which it goes. Booking a link removes its summary.
+    backlogs: BTreeMap<LinkId, (Head, Backlog)>,
 }
 
 impl Projection {
     /// Returns the books in `data_directory` of the firm with `own_key`.
     pub fn new(data_directory: &Path, own_key: PublicKey) -> Self {
-        Self { data_directory: data_directory.into(), own_key, writer: Mutex::new(None), generation: AtomicU64::new(0) }
+        let (catch_up_lock, writer_queue, writer, generation) = Default::default();
+        Self { data_directory: data_directory.into(), own_key, catch_up_lock, writer_queue, writer, generation }
     }
 
     /// Returns whether the books have been created.
@@ -61,33 +89,143 @@ impl Projection {
         ledger: &dyn LedgerReader,
         departures: &BTreeMap<TrustlineId, Time>,
     ) -> Result<Snapshot, ReportError> {
-        let mut writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner);
-        // The writer would keep its deleted file, which no reader can open.
-        if writer.take_if(|_| !["", "-wal"].iter().all(|suffix| self.get_path(suffix).exists())).is_some() {
-            tracing::warn!("rebuilding the books: one of their files was deleted");
-            self.remove_files()?;
+        let (_guard, mut first_index) = (self.catch_up_lock.lock().unwrap_or_else(PoisonError::into_inner), 0);
+        loop {
+            let mut writer = self.lock_writer();
+            let trustlines = self.read_trustlines(ledger, departures)?;
+            // The last slice also books what the links of the earlier ones have got since, and is not interrupted there.
+            let (earlier, later) = trustlines.split_at(first_index.min(trustlines.len()));
+            let next_link = self.run_on_writer(&mut writer, |writer| {
+                let heads = read_heads(&writer.connection, &trustlines)?;
+                let is_awaited = || matches!(self.writer_queue.try_lock(), Err(TryLockError::WouldBlock));
+                match writer.book_trustlines(ledger, later, &heads, is_awaited)? {
+                    None => writer.book_trustlines(ledger, earlier, &heads, || false),
+                    next_link => Ok(next_link),
+                }
+            })?;
+            match next_link {
+                Some(link) => first_index = link.get_index(),
+                None => return self.open_snapshot(trustlines, BTreeMap::new()),
+            }
         }
+    }
+
+    /// Runs `query` on books that have every entry in `ledger` on which its answer depends, and deletes them if it finds
+    /// damage. Unless `scope` is `All` it interrupts a running [`Self::catch_up`], which also describes `departures`.
+    pub fn run_query<T>(
+        &self,
+        ledger: &dyn LedgerReader,
+        (departures, account_codes): (&BTreeMap<TrustlineId, Time>, &BTreeMap<TrustlineId, String>),
+        scope: QueryScope,
+        query: impl Fn(&Snapshot) -> Result<T, ReportError>,
+    ) -> Result<T, ReportError> {
+        let finish_query = |snapshot, result: Result<T, _>| {
+            result.inspect_err(|error: &ReportError| self.discard_if_damaged(snapshot, error))
+        };
+        let run_unlocked = |mut snapshot: Snapshot| {
+            Trustline::set_account_codes(&mut snapshot.trustlines, account_codes);
+            let result = query(&snapshot);
+            finish_query(snapshot, result)
+        };
+        if scope == QueryScope::All {
+            return run_unlocked(self.catch_up(ledger, departures)?);
+        }
+        let mut writer = self.lock_writer();
+        let mut trustlines = self.read_trustlines(ledger, departures)?;
+        Trustline::set_account_codes(&mut trustlines, account_codes);
+        let (mut links, mut batch_size) = (BTreeSet::new(), FIRST_BATCH_SIZE);
+        loop {
+            let backlogs = self.run_on_writer(&mut writer, |writer| {
+                let heads = read_heads(&writer.connection, &trustlines)?;
+                let is_needed = |trustline: &&Trustline| match scope {
+                    QueryScope::Trustline(id) => id == trustline.id,
+                    // No summary covers an assumed set-off.
+                    _ => {
+                        links.contains(&trustline.link)
+                            || heads[trustline.link.get_index()].1.flatten().or(trustline.assumed_final_at).is_some()
+                    }
+                };
+                writer.book_trustlines(ledger, trustlines.iter().filter(is_needed), &heads, || false)?;
+                let others = trustlines.iter().filter(|trustline| {
+                    scope == QueryScope::OnDemand && !is_needed(trustline) && !is_booked(trustline, &heads)
+                });
+                others.map(|trustline| Ok((trustline.link, writer.read_backlog(ledger, trustline)?))).collect()
+            })?;
+            let snapshot = self.open_snapshot(trustlines, backlogs)?;
+            if snapshot.backlogs.is_empty() {
+                drop(writer);
+                return run_unlocked(snapshot);
+            }
+            // The lock keeps the books from passing `trustlines`, so new entries cannot prolong this loop.
+            match query(&snapshot) {
+                Err(ReportError::Unbooked(needed_links)) => links.extend(needed_links.into_iter().take(batch_size)),
+                result => {
+                    drop(writer);
+                    return finish_query(snapshot, result);
+                }
+            }
+            (trustlines, batch_size) = (snapshot.trustlines, batch_size.saturating_mul(2));
+        }
+    }
+
+    fn lock_writer(&self) -> MutexGuard<'_, Option<Writer>> {
+        let _guard = self.writer_queue.lock().unwrap_or_else(PoisonError::into_inner);
+        self.writer.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The caller has locked the writer, so the books are not ahead of the result.
+    fn read_trustlines(
+        &self,
+        ledger: &dyn LedgerReader,
+        departures: &BTreeMap<TrustlineId, Time>,
+    ) -> Result<Vec<Trustline>, ReportError> {
         let mut trustlines = Trustline::from_records(self.own_key, ledger.read_trustlines()?);
         for trustline in trustlines.iter_mut().filter(|trustline| trustline.has_provisional_amount()) {
             let booked_at = trustline.record.state.booked_at;
             trustline.assumed_final_at = departures.get(&trustline.id).map(|time| booked_at.max(*time));
         }
+        Ok(trustlines)
+    }
+
+    /// Runs `task`, and again on empty books if the old ones are of no use.
+    fn run_on_writer<T>(
+        &self,
+        writer: &mut Option<Writer>,
+        task: impl Fn(&mut Writer) -> Result<T, ReportError>,
+    ) -> Result<T, ReportError> {
+        // The writer would keep its deleted file, which no reader can open.
+        if writer.take_if(|_| !["", "-wal"].iter().all(|suffix| self.get_path(suffix).exists())).is_some() {
+            tracing::warn!("rebuilding the books: one of their files was deleted");
+            self.remove_files()?;
+        }
         // After an error the connection is dropped, which rolls its transaction back.
-        *writer = Some(match self.apply_new_entries(writer.take(), ledger, &trustlines) {
+        let mut run_task = || -> Result<T, ReportError> {
+            let open_writer = || self.open_writer().map(|connection| Writer { connection, backlogs: BTreeMap::new() });
+            let mut opened = writer.take().map_or_else(open_writer, Ok)?;
+            task(&mut opened).inspect(|_| *writer = Some(opened))
+        };
+        match run_task() {
             Err(error) if error.needs_rebuild() || is_contradiction(&error) => {
                 tracing::warn!("rebuilding the books: {error}");
                 self.remove_files()?;
-                self.apply_new_entries(None, ledger, &trustlines)?
+                run_task()
             }
-            result => result?,
-        });
+            result => result,
+        }
+    }
+
+    /// The caller has locked the writer, because the first read fixes the snapshot.
+    fn open_snapshot(
+        &self,
+        trustlines: Vec<Trustline>,
+        backlogs: BTreeMap<LinkId, Backlog>,
+    ) -> Result<Snapshot, ReportError> {
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let connection = open_checked_database(&self.get_path(""), flags)?;
-        // The first read fixes the snapshot, so it must happen under the lock.
         connection.execute_batch("BEGIN")?;
         read_version(&connection)?;
         let generation = self.generation.load(atomic::Ordering::Relaxed);
-        Ok(Snapshot { connection, own_key: self.own_key, generation, trustlines })
+        Ok(Snapshot { connection, own_key: self.own_key, generation, trustlines, backlogs })
     }
 
     /// Deletes the books if `error`, of a query of `snapshot`, shows that they are damaged, so that the next read
@@ -96,7 +234,7 @@ impl Projection {
         if !error.needs_rebuild() {
             return;
         }
-        let mut writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut writer = self.lock_writer();
         // Windows deletes no database that is open.
         drop(snapshot.connection);
         if snapshot.generation == self.generation.load(atomic::Ordering::Relaxed) {
@@ -136,11 +274,7 @@ impl Projection {
         let has_checksums = !lacks_checksums(&self.get_path(""))?;
         let connection = if has_checksums { self.connect_writer()? } else { Connection::open(self.get_path(""))? };
         match read_version(&connection)? {
-            FORMAT_VERSION if has_checksums => {
-                // This reads every page, so damage from before the start fails no later query.
-                connection.query_row("SELECT count(*) FROM dbstat", [], |_| Ok(()))?;
-                return Ok(connection);
-            }
+            FORMAT_VERSION if has_checksums => return Ok(connection),
             0 => {
                 drop(connection);
                 self.remove_files()?;
@@ -174,29 +308,43 @@ impl Projection {
         )?;
         Ok(connection)
     }
+}
 
-    fn apply_new_entries(
-        &self,
-        writer: Option<Connection>,
+impl Writer {
+    /// Books `trustlines` in order. If it stops early because `is_awaited`, it returns the first link that it has left.
+    fn book_trustlines<'a>(
+        &mut self,
         ledger: &dyn LedgerReader,
-        trustlines: &[Trustline],
-    ) -> Result<Connection, ReportError> {
-        let connection = writer.map_or_else(|| self.open_writer(), Ok)?;
-        let heads = read_heads(&connection, trustlines)?;
-        let mut uncommitted_count = 0;
+        trustlines: impl IntoIterator<Item = &'a Trustline>,
+        heads: &[Progress],
+        is_awaited: impl Fn() -> bool,
+    ) -> Result<Option<LinkId>, ReportError> {
+        let (connection, mut next_link) = (&self.connection, None);
+        let [first_count, mut committed_count] = [connection.total_changes(); 2];
         connection.execute_batch("BEGIN")?;
-        for (trustline, (head, assumed_final_at)) in trustlines.iter().zip(heads) {
-            // After an upgrade a link has a feed but no state yet.
-            if head != trustline.record.state.head || assumed_final_at != Some(trustline.assumed_final_at) {
-                uncommitted_count += apply_trustline(&connection, ledger, trustline, head, assumed_final_at.flatten())?;
+        for trustline in trustlines.into_iter().filter(|trustline| !is_booked(trustline, heads)) {
+            if connection.total_changes() - first_count >= MIN_SLICE_SIZE && is_awaited() {
+                next_link = Some(trustline.link);
+                break;
             }
-            if uncommitted_count > TRANSACTION_SIZE {
+            if connection.total_changes() - committed_count > TRANSACTION_SIZE {
                 connection.execute_batch("COMMIT; BEGIN")?;
-                uncommitted_count = 0;
+                committed_count = connection.total_changes();
             }
+            let (head, assumed_final_at) = heads[trustline.link.get_index()];
+            self.backlogs.remove(&trustline.link);
+            apply_trustline(connection, ledger, trustline, head, assumed_final_at.flatten())?;
         }
         connection.execute_batch("COMMIT; PRAGMA shrink_memory")?;
-        Ok(connection)
+        Ok(next_link)
+    }
+
+    fn read_backlog(&mut self, ledger: &dyn LedgerReader, trustline: &Trustline) -> Result<Backlog, ReportError> {
+        let head = trustline.record.state.head;
+        if self.backlogs.get(&trustline.link).is_none_or(|(old_head, _)| *old_head != head) {
+            self.backlogs.insert(trustline.link, (head, Backlog::read(&self.connection, ledger, trustline)?));
+        }
+        Ok(self.backlogs[&trustline.link].1)
     }
 }
 
@@ -253,6 +401,11 @@ fn read_heads(connection: &Connection, trustlines: &[Trustline]) -> Result<Vec<P
     Ok(heads)
 }
 
+/// Returns whether the books cover the record of `trustline`. After an upgrade a link has a feed but no state yet.
+fn is_booked(trustline: &Trustline, heads: &[Progress]) -> bool {
+    heads[trustline.link.get_index()] == (trustline.record.state.head, Some(trustline.assumed_final_at))
+}
+
 /// Deletes the rows of `trustline`, apart from its feed and its part of the table `cleared`.
 fn delete_rows(connection: &Connection, trustline: &Trustline) -> rusqlite::Result<()> {
     let ((first_id, last_id), link) = (EntryId::get_range(Some(trustline.link)), trustline.link.0);
@@ -282,7 +435,7 @@ fn find_last_date_reset(ledger: &dyn LedgerReader, trustline: &Trustline) -> Res
     error.map_or(Ok(resets.max()), Err)
 }
 
-/// Books the new entries, adds those after `feed_head` to the feed, and returns the number booked. The hash chain shows
+/// Books the new entries, and adds those after `feed_head` to the feed. The hash chain shows
 /// whether they continue what the books have. Books that have assumed a set-off at `old_final_at` start the link again,
 /// and so does a reset of the date.
 fn apply_trustline(
@@ -291,7 +444,7 @@ fn apply_trustline(
     trustline: &Trustline,
     feed_head: Head,
     old_final_at: Option<Time>,
-) -> Result<u64, ReportError> {
+) -> Result<(), ReportError> {
     let mut feed_end = read_feed_end(connection)?;
     let link = trustline.link;
     let mut log = BookedLog::new(connection, (link, trustline.id, trustline.side), read_state(connection, trustline)?);
@@ -331,6 +484,5 @@ fn apply_trustline(
     let row = params![link.0, wire::encode(&state), trustline.assumed_final_at.map(|time| time.0)];
     execute_statement(connection, "REPLACE INTO states VALUES (?, ?, ?)", row)?;
     let row = params![trustline.link.0, trustline.side == Side::Sequencer, head.entry_count as i64, head.hash.0];
-    execute_statement(connection, "REPLACE INTO heads VALUES (?, ?, ?, ?)", row)?;
-    Ok(head.entry_count - applied_count)
+    Ok(execute_statement(connection, "REPLACE INTO heads VALUES (?, ?, ?, ?)", row)?)
 }

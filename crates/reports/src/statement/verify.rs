@@ -192,7 +192,7 @@ fn replay_logs(
     }
     let mut trustlines = Trustline::from_records(own_key, records);
     trustlines.iter_mut().zip(final_times).for_each(|(trustline, time)| trustline.assumed_final_at = time);
-    Ok((Snapshot { connection, own_key, generation: 0, trustlines }, histories))
+    Ok((Snapshot { connection, own_key, generation: 0, trustlines, backlogs: BTreeMap::new() }, histories))
 }
 
 /// Validates and allocates the entries of `log`, checks its signatures, and returns its state.

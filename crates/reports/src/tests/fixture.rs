@@ -45,13 +45,18 @@ pub struct Network {
 impl Network {
     /// Opens a trustline between the first firm and each other one.
     pub fn new(names: &[&str]) -> Self {
-        let create_firm = |(name, seed): (&&str, u8)| {
+        Self::with_seeds(&Vec::from_iter(names.iter().copied().zip(1..)))
+    }
+
+    /// Does the same for firms with the given names and seeds of their keys.
+    pub fn with_seeds(names: &[(&str, u8)]) -> Self {
+        let create_firm = |&(name, seed): &(&str, u8)| {
             let (identity, directory) = (Identity::from_seed([seed; 32]), TempDir::new().unwrap());
             let projection = Projection::new(directory.path(), identity.get_public_key());
-            let profile = Profile { name: (*name).into(), currency: "EUR".into(), ..Profile::default() };
+            let profile = Profile { name: name.into(), currency: "EUR".into(), ..Profile::default() };
             Firm { identity, profile, directory, projection }
         };
-        let firms = names.iter().zip(1..).map(create_firm).collect();
+        let firms = names.iter().map(create_firm).collect();
         let now = Time(i64::from(FIRST_DATE) * MICROSECONDS_PER_DAY);
         let mut network = Self { firms, now, ledger_version: 2, ..Self::default() };
         for peer in 1..names.len() {

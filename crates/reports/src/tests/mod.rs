@@ -2,6 +2,7 @@
 
 mod allocation;
 mod awaited;
+mod backlog;
 mod completeness;
 mod damage;
 mod exports;

@@ -164,7 +164,7 @@ fn history_keeps_set_offs_around_a_hold_apart_and_tells_announcements_from_dispu
 }
 
 /// Appends a random entry, unless the ledger rejects it.
-fn append_random_entry(network: &mut Network, random: &mut Xoshiro256PlusPlus, step: u8) {
+pub(super) fn append_random_entry(network: &mut Network, random: &mut Xoshiro256PlusPlus, step: u8) {
     let (firm, units, today) = (random.random_range(0..2), random.random_range(1..50), network.now.get_date());
     let (invoice, sequence) = (format!("D{}", random.random_range(2..20)), network.get_state(1).head.entry_count);
     let open_lift = network.get_state(1).reservations.first().map(|open| open.reserve.lift_id);

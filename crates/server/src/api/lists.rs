@@ -4,6 +4,7 @@ use axum::extract::State;
 use sinbrook_client::api::ErrorBody;
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::TrustlineId;
+use sinbrook_reports::QueryScope::{All, OnDemand};
 use sinbrook_reports::adjustments::{self, ListedAdjustment};
 use sinbrook_reports::ageing::{self, AgeingPage};
 use sinbrook_reports::attention::{AttentionFilter, AttentionItem};
@@ -15,7 +16,7 @@ use sinbrook_reports::lists::{
 };
 use sinbrook_reports::notices::{self, ListedNotice, NoticeFilter};
 use sinbrook_reports::{Page, Period};
-use sinbrook_service::{CheckedPage, FeedPage, PageQuery, ServiceError};
+use sinbrook_service::{CheckedPage, FeedPage, PageQuery, ServiceError, SortKey};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -45,7 +46,7 @@ async fn list_invoices(
     Query(invoice_filter): Query<InvoiceFilter>,
     Query(page): Query<PageQuery>,
 ) -> JsonResult<CheckedPage<Page<ListedInvoice>>> {
-    let items = service.read_report_page(page, filter.trustline_id, move |snapshot, _, cursor, limit| {
+    let items = service.read_report_page(page, (filter.trustline_id, OnDemand), move |snapshot, _, cursor, limit| {
         lists::list_invoices(snapshot, &filter, &invoice_filter, cursor, limit)
     });
     Ok(Json(items.await?))
@@ -62,7 +63,7 @@ async fn list_ageing(
     Query(page): Query<PageQuery>,
 ) -> JsonResult<CheckedPage<AgeingPage>> {
     let currency = service.get_config().currency.clone();
-    let items = service.read_report_page(page, filter.trustline_id, move |snapshot, _, cursor, limit| {
+    let items = service.read_report_page(page, (filter.trustline_id, All), move |snapshot, _, cursor, limit| {
         ageing::list_ageing(snapshot, &filter, (&currency, read_wall_clock().get_date()), cursor, limit)
     });
     Ok(Json(items.await?))
@@ -77,7 +78,7 @@ async fn list_credits(
     Query(credit_filter): Query<CreditFilter>,
     Query(page): Query<PageQuery>,
 ) -> JsonResult<CheckedPage<Page<ListedCredit>>> {
-    let items = service.read_report_page(page, filter.trustline_id, move |snapshot, _, cursor, limit| {
+    let items = service.read_report_page(page, (filter.trustline_id, OnDemand), move |snapshot, _, cursor, limit| {
         lists::list_credits(snapshot, &filter, &credit_filter, cursor, limit)
     });
     Ok(Json(items.await?))
@@ -91,7 +92,7 @@ async fn list_adjustments(
     Query(filter): Query<Filter>,
     Query(page): Query<PageQuery>,
 ) -> JsonResult<CheckedPage<Page<ListedAdjustment>>> {
-    let items = service.read_report_page(page, filter.trustline_id, move |snapshot, _, cursor, limit| {
+    let items = service.read_report_page(page, (filter.trustline_id, OnDemand), move |snapshot, _, cursor, limit| {
         adjustments::list_adjustments(snapshot, &filter, cursor, limit)
     });
     Ok(Json(items.await?))
@@ -106,7 +107,7 @@ async fn list_history(
     Path((id, sequence)): Path<(TrustlineId, u64)>,
     Query(page): Query<PageQuery>,
 ) -> JsonResult<CheckedPage<Page<HistoryEvent>>> {
-    let items = service.read_report_page(page, Some(id), move |snapshot, _, cursor, limit| {
+    let items = service.read_report_page(page, (Some(id), All), move |snapshot, _, cursor, limit| {
         history::list_history(snapshot, id, sequence, cursor, limit)
     });
     Ok(Json(items.await?))
@@ -124,7 +125,7 @@ async fn list_notices(
     Query(page): Query<PageQuery>,
 ) -> JsonResult<CheckedPage<Page<ListedNotice>>> {
     period.validate().map_err(ServiceError::from)?;
-    let items = service.read_report_page(page, filter.trustline_id, move |snapshot, _, cursor, limit| {
+    let items = service.read_report_page(page, (filter.trustline_id, OnDemand), move |snapshot, _, cursor, limit| {
         notices::list_notices(snapshot, &filter, period, read_wall_clock(), cursor, limit)
     });
     Ok(Json(items.await?))
@@ -139,7 +140,7 @@ async fn list_holds(
     Query(hold_filter): Query<HoldFilter>,
     Query(page): Query<PageQuery>,
 ) -> JsonResult<CheckedPage<Page<ListedHold>>> {
-    let items = service.read_report_page(page, filter.trustline_id, move |snapshot, _, cursor, limit| {
+    let items = service.read_report_page(page, (filter.trustline_id, OnDemand), move |snapshot, _, cursor, limit| {
         lists::list_holds(snapshot, &filter, &hold_filter, cursor, limit)
     });
     Ok(Json(items.await?))
@@ -156,7 +157,7 @@ async fn list_cleared(
 ) -> JsonResult<CheckedPage<ClearedPage>> {
     period.validate().map_err(ServiceError::from)?;
     let currency = service.get_config().currency.clone();
-    let items = service.read_report_page(page, None, move |snapshot, _, cursor, limit| {
+    let items = service.read_report_page(page, (None, OnDemand), move |snapshot, _, cursor, limit| {
         cleared::list_cleared(snapshot, &currency, query.interval, period, cursor, limit)
     });
     Ok(Json(items.await?))
@@ -192,5 +193,8 @@ async fn list_set_off_exports(
     State(service): ServiceState,
     Query(page): Query<PageQuery>,
 ) -> JsonResult<Page<ExportSummary>> {
-    Ok(Json(page.select_page(service.read_set_off_exports().await?.list_summaries(), |summary| summary)?))
+    let get_key = |summary: &ExportSummary| {
+        SortKey(-i64::from(summary.number), (!summary.exported_at.as_microsecond()).to_be_bytes().into())
+    };
+    Ok(Json(page.select_page(service.read_set_off_exports().await?.list_summaries(), get_key, |summary| summary)?))
 }

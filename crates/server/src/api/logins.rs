@@ -5,6 +5,7 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use sinbrook_reports::Page;
 use sinbrook_service::PageQuery;
+use sinbrook_service::SortKey;
 use sinbrook_service::logins::{IssuedLogin, LoginItem, LoginRequest};
 use sinbrook_store::local_settings::Role;
 use utoipa::ToSchema;
@@ -29,7 +30,8 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 #[utoipa::path(get, path = "/v1/logins", tag = "logins", params(PageQuery),
     responses((status = 200, body = Page<LoginItem>)))]
 async fn list_logins(State(service): ServiceState, Query(page): Query<PageQuery>) -> JsonResult<Page<LoginItem>> {
-    Ok(Json(page.select_page(service.list_logins().into_iter(), |login| login)?))
+    let get_key = |login: &LoginItem| SortKey(0, login.name.to_lowercase().into());
+    Ok(Json(page.select_page(service.list_logins(), get_key, |login| login)?))
 }
 
 /// Add a login or an API token

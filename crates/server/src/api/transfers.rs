@@ -94,11 +94,7 @@ async fn list_transfers(
     Query(filter): Query<TransferFilter>,
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<Transfer>>, ApiError> {
-    let (offset, limit) = (page.parse_cursor::<u32>()?.unwrap_or(0) as usize, page.get_limit()?);
-    let mut items = state.service.list_transfers(filter, offset, limit + 1).await?;
-    let next_cursor = (items.len() > limit).then(|| (offset + limit).to_string());
-    items.truncate(limit);
-    Ok(Json(Page { items, next_cursor }))
+    Ok(Json(state.service.list_transfers(filter, page.parse_cursor()?, page.get_limit()?).await?))
 }
 
 /// Record or dismiss an open transfer

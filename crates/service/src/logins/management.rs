@@ -51,7 +51,8 @@ pub enum LoginState {
 /// A named login.
 #[derive(Serialize, ToSchema)]
 pub struct LoginItem {
-    name: String,
+    /// No other login has it, in any letter case.
+    pub name: String,
     role: Role,
     kind: LoginKind,
     state: LoginState,

@@ -1,13 +1,16 @@
 //! What payment runs leave unpaid, for the attention list.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
 
+use jiff::civil::Date;
 use jiff::{SignedDuration, ToSpan};
 use sinbrook_formats::calendar::{read_wall_clock, to_timestamp};
-use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::Source;
+use sinbrook_protocol::ledger::{Head, Source};
+use sinbrook_protocol::{Amount, Node, TrustlineId};
 use sinbrook_reconciliation::payments::{BillPlan, OmissionCause};
 use sinbrook_reports::attention::{AttentionFilter, AttentionKind, PaymentProblem};
+use sinbrook_store::local_settings::LocalSettings;
 
 use super::planning::RunSelection;
 use super::{RunState, RunSummary};
@@ -17,6 +20,17 @@ use crate::{Service, ServiceError};
 const CONFIRMATION_DAYS: i32 = 12;
 /// A younger run may be in progress.
 const MIN_RUN_AGE: SignedDuration = SignedDuration::from_mins(1);
+
+/// The head of a trustline and the state of its connection. With the day and the settings they determine its plan.
+type PlanVersion = (Head, [bool; 4]);
+
+/// The last result for each trustline. A plan reads every open bill, and pages and notifications ask for it often.
+#[derive(Default)]
+pub(crate) struct UnpaidBillCache {
+    today: Date,
+    settings: Weak<LocalSettings>,
+    suppliers: BTreeMap<TrustlineId, (PlanVersion, Vec<PaymentProblem>)>,
+}
 
 impl Service {
     /// Returns the overdue amounts that a run would leave out, and the runs whose files nobody has fetched.
@@ -34,6 +48,7 @@ impl Service {
             problems.extend(describe_run(&run.summary).map(|message| PaymentProblem {
                 kind: AttentionKind::UnsentPaymentRun,
                 trustline_id: None,
+                order: -run.summary.created_at.as_microsecond(),
                 number: run.summary.id.clone(),
                 amount: run.summary.total,
                 message,
@@ -42,7 +57,56 @@ impl Service {
         if filter.kind.is_some_and(|kind| kind != AttentionKind::UnpaidBills) {
             return Ok(problems);
         }
-        let (today, ids) = (self.get_firm_view().today, filter.trustline_id.map(|id| BTreeSet::from([id])));
+        let (settings, today) = (self.local_settings.get(), self.get_firm_view().today);
+        let cache = &mut *self.unpaid_bills.lock().await;
+        if cache.today != today || cache.settings.as_ptr() != Arc::as_ptr(&settings) {
+            *cache = UnpaidBillCache { today, settings: Arc::downgrade(&settings), suppliers: BTreeMap::new() };
+        }
+        let versions = self.read_plan_versions(filter.trustline_id).await;
+        let is_cached = |id: &_| cache.suppliers.get(id).is_some_and(|(version, _)| Some(*version) == versions[id]);
+        let (cached_ids, ids): (BTreeSet<_>, BTreeSet<_>) = versions.keys().copied().partition(is_cached);
+        problems.extend(cached_ids.iter().flat_map(|id| cache.suppliers[id].1.iter().cloned()));
+        if ids.is_empty() {
+            return Ok(problems);
+        }
+        let new_problems = self.list_unpaid_bills(ids.clone(), today).await?;
+        let later_versions = self.read_plan_versions(filter.trustline_id).await;
+        for id in ids {
+            match versions[&id].filter(|version| later_versions.get(&id) == Some(&Some(*version))) {
+                Some(version) => cache.suppliers.insert(id, (version, Vec::new())),
+                None => cache.suppliers.remove(&id),
+            };
+        }
+        for problem in new_problems {
+            if let Some((_, cached)) = problem.trustline_id.and_then(|id| cache.suppliers.get_mut(&id)) {
+                cached.push(problem.clone());
+            }
+            problems.push(problem);
+        }
+        Ok(problems)
+    }
+
+    /// Returns the version of trustline `id`, or of each. One with queued documents has none.
+    async fn read_plan_versions(&self, id: Option<TrustlineId>) -> BTreeMap<TrustlineId, Option<PlanVersion>> {
+        let read_version = |node: &Node, link| {
+            let view = node.get_trustline(link);
+            let flags = [view.is_synced, view.is_blocked, view.has_caught_up, view.has_peer_hold];
+            (view.id, node.get_pending_documents(link).next().is_none().then_some((view.record.state.head, flags)))
+        };
+        let read_versions = move |node: &Node| {
+            let versions = node.iter_links().map(|link| read_version(node, link));
+            versions.filter(|(other, _)| id.is_none_or(|id| id == *other)).collect()
+        };
+        self.engine.read_uncommitted(read_versions).await
+    }
+
+    /// Plans a run of the overdue bills of the trustlines `ids`, and returns what it leaves out.
+    async fn list_unpaid_bills(
+        &self,
+        ids: BTreeSet<TrustlineId>,
+        today: Date,
+    ) -> Result<Vec<PaymentProblem>, ServiceError> {
+        let (ids, mut problems) = (Some(ids), Vec::new());
         for view in self.read_selected_accounts(ids.clone()).await {
             // With another source, or after a set-off, it is listed as an overpayment.
             let account = view.state.get_account(view.side);
@@ -54,7 +118,8 @@ impl Service {
                     view.peer_name
                 );
                 let (kind, trustline_id) = (AttentionKind::UnpaidBills, Some(view.id));
-                problems.push(PaymentProblem { kind, trustline_id, number: "credit".into(), amount, message });
+                let order = i64::from(view.link.0) << 8;
+                problems.push(PaymentProblem { kind, trustline_id, order, number: "credit".into(), amount, message });
             }
         }
         let selection = RunSelection { due_by: today - 1.day(), ..RunSelection::default() };
@@ -75,7 +140,8 @@ impl Service {
                     peer.peer_name
                 );
                 let (kind, trustline_id) = (AttentionKind::UnpaidBills, Some(peer.trustline_id));
-                problems.push(PaymentProblem { kind, trustline_id, number: number.clone(), amount, message });
+                let order = (i64::from(supplier.link.0) << 8) + 1 + cause as i64;
+                problems.push(PaymentProblem { kind, trustline_id, order, number: number.clone(), amount, message });
             }
         }
         Ok(problems)

@@ -6,7 +6,7 @@
 //! finished, and only its owner releases a saved announcement.
 
 mod announcing;
-mod attention;
+pub(crate) mod attention;
 mod planning;
 mod records;
 
@@ -35,7 +35,7 @@ use self::planning::{RunSelection, SupplierPlan, group_references};
 use self::records::RunRecord;
 pub use self::records::{RunState, RunSummary};
 use crate::bank_details::{ApprovalState, SupplierAccount};
-use crate::{ErrorCode, PageQuery, Service, ServiceError};
+use crate::{ErrorCode, PageQuery, Service, ServiceError, SortKey};
 
 /// The ledger takes a posted day five days after an announcement to have its money. This leaves two days for the
 /// transfer, and lets a run on Friday pay on Monday.
@@ -252,7 +252,9 @@ impl Service {
 
     /// Returns a page of the runs, newest first.
     pub async fn list_payment_runs(&self, page: PageQuery) -> Result<Page<RunSummary>, ServiceError> {
-        let mut page = page.select_page(self.read_runs().await?.into_iter(), |run| run.summary)?;
+        let get_key =
+            |run: &RunRecord| SortKey(!run.summary.created_at.as_microsecond(), run.summary.id.as_bytes().into());
+        let mut page = page.select_page(self.read_runs().await?, get_key, |run| run.summary)?;
         for summary in page.items.iter_mut().filter(|summary| summary.state == RunState::Ready) {
             // The recovery record may not have returned its payments yet.
             summary.state = self.get_payment_run(&summary.id).await.map_or(summary.state, |run| run.summary.state);

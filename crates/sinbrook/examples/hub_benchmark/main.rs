@@ -8,6 +8,7 @@
 //! The hub is the real program on a disk, and its partners are tasks of this process. Half of them are customers, which
 //! owe the hub. Each of those is owed by three suppliers, which the hub owes.
 
+mod cut_off;
 mod peer;
 
 use std::net::SocketAddr;
@@ -44,6 +45,9 @@ struct Arguments {
     /// The invoices a second, from and to the hub, while it clears
     #[arg(long, default_value_t = 0)]
     invoice_rate: u32,
+    /// Further open invoices on each trustline. With any, the run ends with a cut-off and the first reads after it
+    #[arg(long, default_value_t = 0)]
+    open_invoice_count: usize,
     /// For how long the hub clears
     #[arg(long, default_value_t = 20)]
     seconds: u32,
@@ -184,7 +188,8 @@ fn main() -> Result<()> {
     let trustlines = Vec::from_iter(keys[..half_count].iter().map(|&key| TrustlineId::from_keys(hub_key, key)));
     let build_debt = |id| json!({"trustline_id": id, "number": "debt", "amount": draw_amount(&mut random, 3.0)});
     hub.post_batches("/v1/invoices/batch", trustlines.iter().map(build_debt).collect())?;
-    let mut payable = Amount::ZERO;
+    let mut payable =
+        cut_off::post_open_invoices(&hub, &trustlines, &peers[half_count..], arguments.open_invoice_count)?;
     for (index, handle) in peers.iter().enumerate() {
         let is_supplier = index >= half_count;
         for link in if is_supplier { 0..1 } else { 1..4 }.map(sinbrook_protocol::LinkId) {
@@ -222,6 +227,9 @@ fn main() -> Result<()> {
     let status = hub.wait_for_status(|status| status.reservation_count == 0 && status.idle)?;
     let expected = totals.receivable - totals.payable + Amount(100 * i64::from(invoice_count % 2));
     ensure!(status.totals.receivable - status.totals.payable == expected, "lifts have changed the hub's net position");
+    if arguments.open_invoice_count > 0 {
+        cut_off::measure_cut_off(&hub, &Vec::from_iter(keys.iter().map(|&key| TrustlineId::from_keys(hub_key, key))))?;
+    }
     drop(hub);
     Ok(fs::remove_dir_all(&arguments.directory)?)
 }

@@ -142,7 +142,10 @@ fn pages_searches_and_orders_trustlines() {
     assert_eq!(list_names("search=mill"), json!([["Mill", "Old MILL"], null]));
     assert_eq!(list_names("order=exposure"), json!([["Old MILL", "Mill", "Dairy"], null]));
     assert_eq!(list_names("order=receivable"), json!([["Dairy", "Mill", "Old MILL"], null]));
-    assert_eq!(list_names("order=payable&limit=1"), json!([["Old MILL"], "1"]));
+    let page = list_names("order=payable&limit=1");
+    assert_eq!(page[0], json!(["Old MILL"]));
+    let query = format!("order=payable&cursor={}", page[1].as_str().unwrap());
+    assert_eq!(list_names(&query), json!([["Mill", "Dairy"], null]));
     assert_eq!(node.get_status().totals.payable.to_string(), "15.00");
 }
 

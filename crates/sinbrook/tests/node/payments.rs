@@ -242,7 +242,8 @@ fn imports_one_row_without_loading_the_open_rows_of_its_customer() {
     mill.run_failing(&["bank-statement", &path, "--posted-through", &format_day(-1)]);
     let initial_peak = read_peak();
     assert_eq!(import_statement(mill, &[&path, "--posted-through", &format_day(3)]), json!(["saved"]));
-    assert_eq!(mill.run_json(&["transfers"])["next_cursor"], "100");
+    let page = mill.run_json(&["transfers"]);
+    assert!(page["items"].as_array().unwrap().len() == 100 && page["next_cursor"].is_string());
     // The kernel's counts are approximate, so the peak can fall by a few pages.
     let growth = read_peak().saturating_sub(initial_peak);
     assert!(growth < MAX_GROWTH_KIBIBYTES, "one row and one page raised the peak memory by {growth} KiB");
