@@ -30,6 +30,9 @@ pub(super) struct Party {
     /// The mandates under which this firm debits it.
     #[serde(default)]
     reception_direct_debits: Vec<u64>,
+    /// As a supplier, it debits this firm.
+    #[serde(default)]
+    payment_direct_debit: Value,
 }
 
 #[derive(PartialEq, Deserialize)]
@@ -134,9 +137,9 @@ impl Invoice {
     fn find_exclusion(&self, lines: &[&Line]) -> Option<ItemExclusion> {
         let (party, is_sale) = (self.get_open_party(lines), self.get_direction() == Direction::Receivable);
         // Tryton copies a party's flag to its sales too, where it means nothing.
-        let is_debited = |line: &&Line| match is_sale {
-            true => !line.party.reception_direct_debits.is_empty(),
-            false => is_true(&line.payment_direct_debit),
+        let is_debited = |line: &&Line| {
+            (is_true(&line.payment_direct_debit) && !(is_sale && is_true(&line.party.payment_direct_debit)))
+                || (is_sale && !line.party.reception_direct_debits.is_empty())
         };
         let payments =
             lines.iter().filter(|line| !self.lines_to_pay.contains(&line.id) && line.split_description().is_none());
@@ -164,12 +167,13 @@ fn is_true(value: &Value) -> bool {
     *value == true || *value == 1
 }
 
-/// Returns those of [`PAYMENT_FIELDS`] that the server has, and the party's mandates if the user may read them. Spaces
+/// Returns those of [`PAYMENT_FIELDS`] that the server has, the party's flag, and its mandates if the user may read them. Spaces
 /// separate them.
 pub(super) fn list_payment_fields(session: &Session) -> Result<String> {
     let fields: Value = session.call_model("account.move.line", "fields_get", &[json!(PAYMENT_FIELDS)])?;
     let mut paths = Vec::from_iter(PAYMENT_FIELDS.into_iter().filter(|name| fields.get(name).is_some()));
     if !paths.is_empty() {
+        paths.push("party.payment_direct_debit");
         let access: Value = session.call_model("ir.model.access", "get_access", &[json!([MANDATE_MODEL])])?;
         paths.extend(is_true(&access[MANDATE_MODEL]["read"]).then_some("party.reception_direct_debits"));
     }
