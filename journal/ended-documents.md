@@ -41,6 +41,16 @@ without a quorum is stored, and applies to the documents from before its replace
 
 The test with a second loss found another bug: the endings of a record were applied only if it was the newest so far. The newest can stem from an old disk.
 
+## Holders that prove nothing
+A holder that has lost segments ([12006](bugs/12006.md)), or that the lost run has replaced ([12220](bugs/12220.md)), answers without the ending. Both cases reuse the stored lists.
+
+| Option | Result |
+|---|---|
+| Count only complete answers | A kill during an upload, or a new key, would make an honest holder count as lost. After the next upload and a restart, the lost one counts again |
+| Replace no majority while it is away | Every later decision has too few copies |
+| Keep the node restored while its records are old | The confirmation would end all passwords after each recovery that follows a long weekend |
+| **Store the list without that holder, or the list of the unheard partners** (chosen) | All but one of a list must answer. For three holders that is the former half |
+
 ## Passing the waiting documents
 Two absent holders stopped all later documents of a trustline ([7751](bugs/7751.md)). A waiting document now counts as blocked, for which rules of order exist.
 

@@ -40,10 +40,10 @@ Each key is a setting with a stamp, and `config-baseline.json` has the values of
   undone waits: payment runs, and the routes that give a login the key or a further login. A named owner that was revoked can still confirm a run, or change an account.
 - **A trustline that is newer than the backup** ([702](bugs/702.md)). Warning until every holder has answered adds nothing, because an unheard holder's own trustline is stale and already
   stops final exports. Without a holder, the node's inputs are the same whether or not that trustline exists, so it can only warn for ever or for a time.
-- **A stale holder after a confirmation** still returns other settings that a lost run had later removed, such as a notification channel or a higher role.
+- **A stale holder after a confirmation** returns no notification channel and no higher role ([10204](bugs/10204.md)). Its other settings return, because the node cannot tell it from a current one.
 
 ## The differential test
 
-`checks/finds/operator/every_route_survives_each_way_back.py` takes the GET routes from the OpenAPI document, and compares 44 to 50 answers across six ways back, each with a lagging, an
-absent and a late holder. It takes 86 s on the debug build. On 3634e900 it reports the old profile of a restore. Its exceptions are the audit list, the start of an outage, and after a
-new key the logins, invitations and log heads. Upgrades are left to `checks/upgrade`.
+`checks/finds/operator/every_route_survives_each_way_back.py` takes the GET routes from the OpenAPI document, and compares 44 to 50 answers across seven ways back, each with a lagging, an
+absent and a late holder. On 3634e900 it reports the old profile of a restore. Its exceptions are the audit list, the start of an outage, and after a
+new key the logins, invitations and log heads. Two further ways return to a backup or a copy of 0.5.0. They need that release, so they run only by name.

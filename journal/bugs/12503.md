@@ -4,6 +4,6 @@
 - **Found by:** a tester (a model), on real nodes of 30b8baef.
 - **Symptom:** After a rollback to a snapshot of 0.5.0, clearing was on again.
 - **Cause:** Without a baseline, each value got the present time.
-- **Fix:** It gets a stamp just after the latest of the ledger beside it. An edit before the first upgraded start has no later stamp, so it can still tie with an older copy.
+- **Fix:** It gets a stamp just after the latest of the ledger beside it. An edit before the first upgraded start can have the same stamp as an older copy, and the record prevails in that tie ([12213](12213.md)).
 - **Cost:** One read of the settings at the first start; not measured.
-- **Test:** `directory_without_stamps_takes_an_edit_that_precedes_its_start`, `checks/finds/operator/copy_from_before_upgrade_overwrites_config.py`.
+- **Test:** `directory_without_stamps_takes_an_edit_that_precedes_its_start`, `checks/finds/operator/copy_from_before_upgrade_overwrites_config.py`. Its `--trigger before-upgrade` has the tie.

@@ -1,4 +1,3 @@
-# Expected failure: bug 12006
 """Two of three holders store the withdrawal of an invoice. One of them loses its ledger, the other is off, and the supplier returns to an older
 directory. The empty holder and the customer make the quorum, and the withdrawn invoice is saved. In the control that holder keeps its ledger."""
 

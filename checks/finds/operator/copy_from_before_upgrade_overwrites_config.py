@@ -1,6 +1,8 @@
 # Not in CI: it needs release 0.5.0
 """A directory returns to a copy from before the upgrade from 0.5.0 (SINBROOK_OLD). It has no config-baseline.json, so its old `clearing = true`
-prevails over the later `clearing = false` that both holders have. The control takes the copy after the upgrade."""
+prevails over the later `clearing = false` that both holders have. The control takes the copy after the upgrade.
+
+With `--trigger before-upgrade`, the edit precedes the first upgraded start."""
 
 import argparse
 import os
@@ -28,10 +30,11 @@ def run_scenario(options: argparse.Namespace) -> bool:
         wait_for_holders(firm, 2)
         firm.stop_process()
         shutil.copytree(firm.directory, copy_path)
-        upgrade_node(firm)
-        firm.stop_process()
+        if options.trigger != "before-upgrade":
+            upgrade_node(firm)
+            firm.stop_process()
         edit_config(firm, clearing="false")
-        firm.start_process()
+        upgrade_node(firm)
         for creditor, debtor in (0, 1), (1, 2), (2, 0):
             network.post_document(creditor, debtor, "invoice", "INV-1", 100000)
         assert network.wait_until_synced(20)
@@ -46,4 +49,4 @@ def run_scenario(options: argparse.Namespace) -> bool:
         return report_result("clearing, and debt of f1", (False, "1000.00"), got)
 
 
-run_main(run_scenario, control=0)
+run_main(run_scenario, control=0, trigger="after-upgrade")

@@ -2,7 +2,11 @@
 
 Before each loss the firm writes a backup and a copy of its directory, and then changes each kind of state while one of its
 three holders is off. `--holder lagging` starts that holder before the firm returns. `--holder late` compares the answers
-while it is absent, and again after it has returned. By default both run at once."""
+while it is absent, and again after it has returned. By default both run at once.
+
+The way `stolen_key` is `restore` and `replace-key`. Its backup lacks only what a record under a replaced key returns.
+The ways `upgrade_restore` and `upgrade_copy` return to a backup or a copy that release 0.5.0 (SINBROOK_OLD) has written.
+Each must be the first of `--ways`."""
 
 import contextlib
 import difflib
@@ -12,10 +16,21 @@ import os
 import shutil
 import signal
 
-from driver import Network, log_message, map_parallel, run_main, wait_until
-from operator_support import approve_key, destroy_directory, format_day, read_phrase, run_cli, run_json, write_file
+from driver import BINARY, Network, log_message, map_parallel, run_main, wait_until
+from operator_support import (
+    approve_key,
+    destroy_directory,
+    format_day,
+    read_phrase,
+    run_cli,
+    run_json,
+    upgrade_node,
+    write_file,
+)
 
-WAYS = "recover,restore,lost_ledger,old_copy,new_key,move"
+WAYS = "recover,restore,lost_ledger,old_copy,new_key,move,stolen_key"
+NEW_KEY_WAYS = {"new_key", "move", "stolen_key"}
+COPY_WAYS = {"old_copy", "upgrade_copy"}
 IBANS = ["DE89370400440532013000", "GB29NWBK60161331926819", "NL91ABNA0417164300"]
 # Only bounds a failure.
 TIMEOUT_SECONDS = 120
@@ -83,7 +98,7 @@ def list_requests(network):
 def read_answers(network, requests, way, has_holder):
     """Return the status and the normalized body of each of requests that way must keep. With has_holder, they omit the
     trustline of the returning holder, which then saves what was queued for it."""
-    has_new_key = way in ("new_key", "move")
+    has_new_key = way in NEW_KEY_WAYS
     skipped_paths = SECRET_PATHS | KEY_PATHS if has_new_key else AUDIT_PATHS
     ignored_fields = VOLATILE_FIELDS | (KEY_FIELDS if has_new_key else set()) | (COUNT_FIELDS if has_holder else set())
     answers = {}
@@ -199,6 +214,22 @@ def change_state(network, index):
     assert wait_until(lambda: f"{index} Mill Lane" in json.dumps(network.get_trustline(4, 0)), TIMEOUT_SECONDS)
 
 
+def change_returned_state(network, index):
+    """Change the kinds of state that a record under a replaced key returns."""
+    firm = network.nodes[0]
+    run_cli(firm, "invoice", "f4", f"S{index}", 30)
+    run_cli(firm, "account", "f4", f"S{index}")
+    run_cli(firm, "write-off", "f6")
+    run_cli(firm, "withdraw", "f5", f"Q{index}", "--force")
+    run_cli(firm, "invoice", "f5", f"S{index}", 8)
+
+
+def write_backup(firm):
+    with contextlib.suppress(FileNotFoundError):
+        os.remove(firm.directory + ".backup")
+    run_cli(firm, "backup", firm.directory + ".backup")
+
+
 def return_firm(network, way, phrase):
     """Lose the state of the stopped firm, and start it again as way says."""
     firm = network.nodes[0]
@@ -212,16 +243,22 @@ def return_firm(network, way, phrase):
         if way == "move":
             run_cli(firm, "backup", "--move", export_path)
         destroy_directory(firm)
-        if way == "old_copy":
+        if way in COPY_WAYS:
             os.rename(firm.directory + ".copy", firm.directory)
         elif way == "recover":
             run_cli(firm, "recover", "--partner", network.nodes[4].address, phrase=phrase)
         else:
             run_cli(firm, "restore", export_path if way == "move" else backup_path, phrase=phrase)
+        if way == "stolen_key":
+            run_cli(firm, "replace-key", "--yes")
     firm.load_token()
     firm.start_process()
-    if way in ("new_key", "move"):
+    if way in NEW_KEY_WAYS:
         approve_key(firm, network.get_online_nodes()[1:])
+    if way == "stolen_key":
+        is_synced = lambda: firm.get_status()["synced_count"] == len(network.get_online_nodes()) - 1
+        assert wait_until(is_synced, TIMEOUT_SECONDS), firm.get_json("/v1/recovery")
+        run_cli(firm, "clearing", "on")
 
 
 def compare_answers(network, requests, way, expected, title):
@@ -239,6 +276,8 @@ def compare_answers(network, requests, way, expected, title):
 
 
 def check_ways(network, holder_mode, ways):
+    if ways[0].startswith("upgrade"):
+        network.nodes[0].binary = os.environ["SINBROOK_OLD"]
     network.create_nodes()
     firm, holder = network.nodes[0], network.nodes[3]
     network.open_trustlines([(0, 1), (0, 2), (0, 3)])
@@ -254,16 +293,21 @@ def check_ways(network, holder_mode, ways):
             break
         store_record(network)
         phrase = read_phrase(firm)
-        with contextlib.suppress(FileNotFoundError):
-            os.remove(firm.directory + ".backup")
-        run_cli(firm, "backup", firm.directory + ".backup")
-        if way == "old_copy":
+        write_backup(firm)
+        if way in COPY_WAYS:
             firm.stop_process()
             shutil.copytree(firm.directory, firm.directory + ".copy")
             firm.start_process()
             store_record(network)
+        if firm.binary != BINARY:
+            upgrade_node(firm)
+            store_record(network)
         holder.stop_process()
         change_state(network, index)
+        if way == "stolen_key":
+            store_record(network)
+            write_backup(firm)
+            change_returned_state(network, index)
         store_record(network)
         requests = list_requests(network)
         expected = {has_holder: read_answers(network, requests, way, has_holder) for has_holder in (False, True)}
@@ -276,7 +320,7 @@ def check_ways(network, holder_mode, ways):
         if holder_mode == "late":
             has_failed |= compare_answers(network, requests, way, expected, f"{way}, absent holder")
             holder.start_process()
-            if way in ("new_key", "move"):
+            if way in NEW_KEY_WAYS:
                 approve_key(firm, [holder])
         has_failed |= compare_answers(network, requests, way, expected, f"{way}, {holder_mode} holder")
     return has_failed

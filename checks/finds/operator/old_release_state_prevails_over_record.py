@@ -1,4 +1,3 @@
-# Expected failure: bug 12213
 # Not in CI: it needs release 0.4.0
 """On release 0.4.0 the owner moves an account code to another customer, and then upgrades. After a loss the firm returns from a state of 0.4.0
 that precedes the move. Its holder answers, but the old customer has the code again, and an import posts the new customer's invoice to it.
@@ -9,7 +8,7 @@ import argparse
 import os
 import shutil
 
-from driver import Network, run_main, wait_until
+from driver import Network, map_parallel, run_main, wait_until
 from operator_support import (
     destroy_directory,
     format_day,
@@ -28,7 +27,8 @@ from operator_support import (
 def run_scenario(options: argparse.Namespace) -> bool:
     with Network(3, options.base_port) as network:
         firm = network.nodes[0]
-        firm.binary = os.environ["SINBROOK_OLD"]
+        for node in network.nodes:
+            node.binary = os.environ["SINBROOK_OLD"]
         network.create_nodes()
         network.open_trustlines([(0, 1), (0, 2)])
         copy_path, backup_path = firm.directory + ".copy", firm.directory + ".backup"
@@ -41,7 +41,7 @@ def run_scenario(options: argparse.Namespace) -> bool:
                 assert status == 200, body
 
         if options.control:
-            upgrade_node(firm)
+            map_parallel(upgrade_node, network.nodes)
             wait_for_holders(firm, 2)
         set_codes((1, "C-17"), (2, "C-99"))
         firm.stop_process()
@@ -49,7 +49,7 @@ def run_scenario(options: argparse.Namespace) -> bool:
         shutil.copytree(firm.directory, copy_path)
         firm.start_process()
         set_codes((1, None), (2, "C-17"))
-        upgrade_node(firm)
+        map_parallel(upgrade_node, network.nodes)
         phrase = read_phrase(firm)
         wait_for_holders(firm, 2)
 

@@ -1,4 +1,3 @@
-# Expected failure: bug 12220
 # Not in CI: its trigger depends on timing
 """Two of three holders are off for four days, and are replaced. The owner withdraws a queued invoice, which all three current holders store.
 A firm without an open port then recovers from a replaced holder while the third old one is off. The withdrawn invoice is saved, although

@@ -57,6 +57,8 @@ pub enum Write {
 
 /// Starts the key of each setting. Settings are the records that are part of the recovery record.
 pub const SETTING_PREFIX: &str = "settings/";
+/// The highest stamp of a setting that was converted from the files of release 0.4.0.
+pub const CONVERTED_STAMP: Time = Time(2);
 
 /// Returns the key of the record of setting `key` in `section`.
 pub fn format_setting_key(section: &str, key: &str) -> String {

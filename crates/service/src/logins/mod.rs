@@ -118,7 +118,7 @@ impl Service {
         }
     }
 
-    /// Fails if the node is restored and its partners refuse its key, so that the phrase of that key may be a thief's.
+    /// Fails if the node is restored and no partner has accepted its key, so that the phrase of that key may be a thief's.
     async fn check_key_accepted(&self) -> Result<(), ServiceError> {
         self.wait_for_first_handshake().await;
         let peers = self.endpoint.peers.clone();
@@ -127,10 +127,12 @@ impl Service {
             let mut statuses = iter_views().map(|view| peers.get_connection(view.record.peer_key));
             node.is_restored()
                 && !iter_views().any(|view| view.has_caught_up)
-                && statuses.any(|status| status.cause == Some(DisconnectionCause::KeyRefused))
+                && node.get_link_count() > 0
+                && (statuses.any(|status| status.cause == Some(DisconnectionCause::KeyRefused))
+                    || !iter_views().any(|view| view.is_connected))
         };
-        let message = "the node was restored, and its partners refuse the key of this recovery phrase; its operator can \
-                       make a link with `sinbrook login reset`";
+        let message = "the node was restored, and no partner has accepted the key of this recovery phrase; its operator \
+                       can make a link with `sinbrook login reset`";
         match self.engine.read_uncommitted(is_refused).await {
             true => Err(ServiceError::new(ErrorCode::Unauthorized, message)),
             false => Ok(()),

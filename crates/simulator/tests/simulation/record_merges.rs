@@ -1,9 +1,10 @@
 //! Each queued document ends as saved, refused or withdrawn, whichever holders return it and in whatever order.
 
-use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, Rejection, Setting, SubmitError};
 use sinbrook_protocol::lift::{Split, SplitEdge};
+use sinbrook_protocol::storage::{CONVERTED_STAMP, Record, format_setting_key};
 use sinbrook_protocol::wire::Message;
+use sinbrook_protocol::{Amount, Time};
 use sinbrook_simulator::simulator::{CrashKind, FaultKind, Options, Reply, Simulation, build_invoice};
 
 use crate::invariants::REST_TIMEOUT;
@@ -166,12 +167,13 @@ fn invoice_that_is_issued_again_outlasts_its_immediate_refusal() {
 /// Holders 1 and 2 have the withdrawal. Holder 1 loses it, and holder 2 is off. After a restart of the owner, holder 1
 /// has a record again, which comes from the old disk.
 #[test]
-#[should_panic(expected = "left == right")]
 fn holder_that_has_lost_the_record_counts_for_no_quorum() {
     for case in 0..16 {
         let [is_owner_empty, is_holder_empty, restarts, is_withdrawn] = [1, 2, 4, 8].map(|bit| case & bit > 0);
         let mut simulation = build_network_without_customer();
         let holder_backup = simulation.take_backup(1);
+        // The owner's disk must know of a confirmed segment that this backup lacks.
+        write_settings(&mut simulation, Time(5), &[("account_codes/a", "1")]);
         queue_invoice(&mut simulation, "A", CENT);
         let backup = simulation.take_backup(OWNER);
         stop_firms(&mut simulation, &[3], 10 * SECOND);
@@ -191,7 +193,6 @@ fn holder_that_has_lost_the_record_counts_for_no_quorum() {
 /// Holders 1 and 2 are replaced during their absence, and only they answer after the loss. No other partner has to
 /// answer if their records are recent.
 #[test]
-#[should_panic(expected = "left == right")]
 fn replaced_holders_release_no_document_without_the_other_partners() {
     for is_replaced in [false, true] {
         let mut simulation = build_network(0);
@@ -390,4 +391,62 @@ fn split_report_outlasts_the_disk() {
     simulation.start_fault(FaultKind::Crash(firm, CrashKind::EmptyDisk), SECOND);
     simulation.run_for(HOUR);
     assert_eq!(list_splits(simulation, firm), expected);
+}
+
+fn write_settings(simulation: &mut Simulation, stamp: Time, settings: &[(&str, &str)]) {
+    for (key, value) in settings {
+        let record = Record { key: format_setting_key("contacts", key), stamp, value: Some((*value).into()) };
+        simulation.update_node(OWNER, |node| node.write_record(record));
+    }
+    simulation.set_clearing(simulation.get_time(), OWNER, false);
+    simulation.run_for(3 * SECOND);
+}
+
+fn read_settings<const N: usize>(simulation: &Simulation, keys: [&str; N]) -> [String; N] {
+    let disk = simulation.get_disk(OWNER);
+    let find_value = |key| disk.get_records().get(&format_setting_key("contacts", key))?.value.clone();
+    keys.map(|key| String::from_utf8(find_value(key).unwrap_or_default()).unwrap())
+}
+
+/// The holders answer after the restart. With a confirmation before that, a later removal may be lost.
+#[test]
+fn late_holder_grants_no_access_after_a_confirmed_restore() {
+    let [clerk, owner] = [r#"{"role":"clerk"}"#, r#"{"role":"owner"}"#];
+    let keys = ["logins/raised", "logins/lowered", "notification_channels/email", "account_codes/a"];
+    for (is_confirmed, expected) in [(false, [owner, clerk, "1", "1"]), (true, [clerk, clerk, "", "1"])] {
+        let mut simulation = build_network(0);
+        let now = simulation.get_time();
+        write_settings(&mut simulation, now, &[(keys[0], clerk), (keys[1], owner)]);
+        let backup = simulation.take_backup(OWNER);
+        assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("proof of the loss", CENT)), SAVED);
+        write_settings(&mut simulation, now, &[(keys[0], owner), (keys[1], clerk), (keys[2], "1"), (keys[3], "1")]);
+        stop_firms(&mut simulation, &HOLDERS, HOUR);
+        crash_owner(&mut simulation, CrashKind::OldDisk(backup));
+        simulation.run_for(10 * MINUTE);
+        is_confirmed.then(|| simulation.confirm_restore(OWNER));
+        simulation.run_for(DAY);
+        assert_eq!(read_settings(&simulation, keys), expected);
+    }
+}
+
+/// The old disk converts an earlier state of release 0.4.0 than the lost run has. Its holders answer after that.
+#[test]
+fn converted_settings_of_the_record_replace_those_of_an_old_disk() {
+    let keys = ["account_codes/changed", "account_codes/deleted", "account_codes/added", "account_codes/later"];
+    for (own_stamp, record_stamp, expected) in [
+        (CONVERTED_STAMP, CONVERTED_STAMP, ["new", "", "new", "own"]),
+        (Time(1), CONVERTED_STAMP, ["new", "", "new", "own"]),
+        (CONVERTED_STAMP, Time(1), ["old", "old", "new", "own"]),
+    ] {
+        let mut simulation = build_network(0);
+        let backup = simulation.take_backup(OWNER);
+        write_settings(&mut simulation, record_stamp, &[(keys[0], "new"), (keys[2], "new")]);
+        stop_firms(&mut simulation, &HOLDERS, HOUR);
+        crash_owner(&mut simulation, CrashKind::OldDisk(backup));
+        write_settings(&mut simulation, own_stamp, &[(keys[0], "old"), (keys[1], "old")]);
+        let now = simulation.get_time();
+        write_settings(&mut simulation, now, &[(keys[3], "own")]);
+        simulation.run_for(DAY);
+        assert_eq!(read_settings(&simulation, keys), expected);
+    }
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use rusqlite::{Connection, OpenFlags};
 
 use super::StoreError;
-use super::decisions::merge_copy;
+use super::decisions::{UNCHECKED_COPY_FORMAT, delete_damaged_settings, merge_copy};
 use super::legacy::import_directory;
 use super::locator::import_copy;
 use super::log::{Overlay, read_log, sync_log};
@@ -30,6 +30,9 @@ pub(super) fn recover_database(
             let mut overlay = Overlay::new(read_salt(connection)?);
             overlay.read_records(log_bytes)?;
             apply_writes(connection, overlay.into_writes())?;
+        }
+        if format_version <= UNCHECKED_COPY_FORMAT {
+            delete_damaged_settings(connection)?;
         }
         let Some(data_directory) = data_directory else { return Ok(()) };
         import_directory(connection, data_directory)?;

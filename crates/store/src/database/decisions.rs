@@ -10,7 +10,8 @@ use std::path::Path;
 use rusqlite::Connection;
 use sinbrook_platform::disk::sync_directory;
 use sinbrook_platform::files::{create_private_file, write_private_file};
-use sinbrook_protocol::recovery::{ENDED_SECTION, PEER_KEY_SECTION, WITHDRAWN};
+use sinbrook_protocol::Time;
+use sinbrook_protocol::recovery::{ENDED_SECTION, PEER_KEY_SECTION, PROGRESS_PREFIX, RESTORE_KEY, WITHDRAWN};
 use sinbrook_protocol::storage::{Record, SETTING_PREFIX, Write, get_prefix_end};
 
 use super::StoreError;
@@ -20,6 +21,8 @@ use crate::local_settings::LocalSettings;
 
 /// Each line is one [`Record`] in JSON, a tab and the CRC-32 of that JSON. Release 0.5.0 wrote only the JSON.
 const FILE_NAME: &str = "decisions.jsonl";
+/// The format of the ledgers of that release.
+pub(super) const UNCHECKED_COPY_FORMAT: i32 = 9;
 const SECTIONS: [&str; 8] = [
     PEER_KEY_SECTION,
     "contacts/unkeyed_blocks",
@@ -86,6 +89,24 @@ pub(super) fn merge_copy(connection: &Connection, data_directory: &Path) -> Resu
     apply_writes(connection, records.filter(is_decision).map(|record| Write::MergeRecord(record.into())))
 }
 
+/// Deletes the settings that release 0.5.0 has merged from a damaged line, and makes the node fetch all from its holders.
+pub(super) fn delete_damaged_settings(connection: &Connection) -> Result<(), StoreError> {
+    let mut statement = connection.prepare("SELECT * FROM records WHERE key >= ? AND key < ?")?;
+    let records = statement.query_and_then([SETTING_PREFIX, &get_prefix_end(SETTING_PREFIX)], decode_record_row)?;
+    let mut writes = Vec::new();
+    for record in records.collect::<Result<Vec<_>, _>>()? {
+        if is_decision(&record) && !record.key.contains(ENDED_SECTION) && !LocalSettings::is_readable(&record) {
+            writes.push(Write::DeleteRecords(record.key.clone()..record.key + "\0"));
+        }
+    }
+    if !writes.is_empty() {
+        let marker = Record { key: RESTORE_KEY.into(), stamp: Time::default(), value: Some(Vec::new()) };
+        writes.push(Write::Record(marker.into()));
+        writes.push(Write::DeleteRecords(PROGRESS_PREFIX.into()..get_prefix_end(PROGRESS_PREFIX)));
+    }
+    apply_writes(connection, writes)
+}
+
 /// Makes the merged copy equal to the ledger, which drops replaced lines and one that a crash has left incomplete. Only the
 /// writer may call it.
 pub(super) fn compact_copy(connection: &Connection, data_directory: &Path) -> Result<(), StoreError> {
@@ -116,4 +137,25 @@ pub(super) fn append_copy(connection: &Connection, data_directory: &Path, keys: 
         sync_directory(data_directory)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::database::schema::{BLOCK_TABLES, RECORD_TABLE};
+
+    #[test]
+    fn damaged_setting_is_deleted_and_starts_a_restore() {
+        for (value, is_damaged) in [("null", false), ("numl", true)] {
+            let key = format!("{SETTING_PREFIX}contacts/clearing_switch");
+            let record = Record { key: key.clone(), stamp: Time(5), value: Some(value.into()) };
+            let connection = Connection::open_in_memory().unwrap();
+            connection.execute_batch(&format!("{RECORD_TABLE} {BLOCK_TABLES}")).unwrap();
+            apply_writes(&connection, [Write::Record(record.into())]).unwrap();
+            delete_damaged_settings(&connection).unwrap();
+            let keys: String =
+                connection.query_row("SELECT group_concat(key) FROM records", [], |row| row.get(0)).unwrap();
+            assert_eq!(keys, if is_damaged { RESTORE_KEY } else { &key });
+        }
+    }
 }

@@ -9,7 +9,7 @@ use rusqlite::Connection;
 use serde::Deserialize;
 use sinbrook_platform::files::attach_path;
 use sinbrook_protocol::recovery::{ENDED_SECTION, RESTORE_KEY, WITHDRAWN};
-use sinbrook_protocol::storage::{OutboxRecord, Record, RestoredMode, Write, format_setting_key};
+use sinbrook_protocol::storage::{CONVERTED_STAMP, OutboxRecord, Record, RestoredMode, Write, format_setting_key};
 use sinbrook_protocol::{LinkId, Time, TrustlineId, wire};
 
 use super::StoreError;
@@ -37,7 +37,7 @@ const FILE_NAMES: [&str; 8] = [
 ];
 
 /// The files of a directory prevail over those of a backup, and every later change prevails over both.
-const DIRECTORY_STAMP: Time = Time(2);
+const DIRECTORY_STAMP: Time = CONVERTED_STAMP;
 const BACKUP_STAMP: Time = Time(1);
 
 /// Returns whether an earlier release has left `data_directory` with its list of peers, which a lost disk lacks.

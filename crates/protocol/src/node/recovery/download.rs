@@ -11,7 +11,7 @@ use crate::ledger::{Head, SignedHead, Violation};
 use crate::node::effects::Effect;
 use crate::node::{DisconnectReason, Node, Output};
 use crate::recovery::{Item, Locator, LogPart, MOVED_KEY, RecoveryKey, RecoveryMessage, Segment};
-use crate::storage::{Write, format_setting_key};
+use crate::storage::{CONVERTED_STAMP, Record, Write, format_setting_key};
 use crate::{Digest, LinkId, PublicKey, Time, TrustlineId, wire};
 
 /// The section with an empty setting for each trustline whose logs differ.
@@ -78,6 +78,9 @@ impl Node {
         let progress = self.recovery.progress.get(&link).copied().unwrap_or_default();
         let is_known =
             stamp == Some(progress.sent_stamp) && progress.signing_key == Some(self.effects.signer.get_signing_key());
+        if stamp < progress.stored_at || (stamp.is_none() && self.is_holder(link)) {
+            self.mark_incomplete(link);
+        }
         let Some(session) = self.recovery.sessions.get_mut(&link) else { return };
         (session.locator_digest, session.has_segments) =
             (locator.map(|bytes| Digest::compute(&[&bytes])), stamp.is_some());
@@ -300,12 +303,17 @@ impl Node {
             {
                 self.recovery.log_conflicts.extend(id.parse::<TrustlineId>().ok().filter(|_| record.value.is_some()));
             }
+            if let Item::Setting(Record { key, stamp: stamp @ Time(1..), .. }) = &item
+                && *stamp <= CONVERTED_STAMP
+            {
+                download.record.converted_stamps.insert(key.clone(), *stamp);
+            }
             match item {
                 Item::Setting(record) if is_new && is_report(&record) => download.record.reports.push(record),
                 Item::Setting(record) if is_new => {
                     let record =
                         if download.has_replaced_key { self.filter_untrusted_setting(record) } else { Some(record) };
-                    record.into_iter().for_each(|record| self.effects.write(Write::MergeRecord(record.into())));
+                    record.into_iter().for_each(|record| self.merge_setting(record));
                 }
                 Item::Trustline(peer_key, dial_address, peer_head) if is_new => {
                     let link = self.restore_trustline(peer_key, dial_address);
@@ -420,6 +428,9 @@ impl Node {
             .for_each(|(&other, count)| self.write_value(format_link_key(&prefix, other), count));
         self.recovery.changes.set_holder_state(link, max_stamp, log_counts);
         if let Some(stamp) = new_stamp {
+            if has_snapshot && !has_replaced_key {
+                self.delete_converted_settings(&record);
+            }
             self.recovery.fetched_records.push(FetchedRecord { stamp, has_replaced_key, ..record });
             self.announce_recovered_settings();
         }

@@ -36,6 +36,9 @@ impl Node {
 
     /// Tells the owner if both ends of `link` have lost their disks. The catch-up cannot be checked then, so this precedes it.
     pub(super) fn check_double_loss(&mut self, now: Time, link: LinkId) {
+        if self.recovery.lost_peers.contains(&link) {
+            self.mark_incomplete(link);
+        }
         if self.has_recent_loss(now, link) && self.recovery.lost_peers.contains(&link) {
             self.links[link.get_index()].replica.has_unproven_loss |= self.has_lost_disk(link);
             self.report_lost_entries(now, link, self.find_lost_entry_count(link).unwrap_or(0));

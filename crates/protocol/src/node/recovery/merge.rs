@@ -12,7 +12,9 @@ use super::endings::{Ending, Endings, hash_number, parse_ending_key};
 use crate::lift::Split;
 use crate::node::{DisconnectReason, Node};
 use crate::recovery::{ENDED_SECTION, PEER_KEY_SECTION};
-use crate::storage::{OutboxRecord, Record, Refusal, SETTING_PREFIX, Write, format_setting_key, get_prefix_end};
+use crate::storage::{
+    CONVERTED_STAMP, OutboxRecord, Record, Refusal, SETTING_PREFIX, Write, format_setting_key, get_prefix_end,
+};
 use crate::{LinkId, PublicKey, Time, wire};
 
 const SPLIT_SECTION: &str = "splits";
@@ -37,6 +39,13 @@ const UNTRUSTED_ALLOW_LIST: [&str; 9] = [
 /// The sections in which such a record may set a value, but delete none.
 const RESTRICTION_SECTIONS: [&str; 2] = [UNKEYED_BLOCK_SECTION, "contacts/write_offs"];
 
+/// The section with the driver's settings, of which release 0.4.0 has kept no stamps and no deletions.
+const CONVERTED_SECTION: &str = "contacts";
+const CHANNEL_SECTION: &str = "contacts/notification_channels";
+const LOGIN_SECTION: &str = "contacts/logins";
+/// The roles in [`LOGIN_SECTION`]. Each includes those before it.
+const ROLES: [&str; 3] = ["read_only", "clerk", "owner"];
+
 /// A split with the peer's key of each edge, because another disk numbers its links differently.
 type StoredSplit = (Split, [Option<PublicKey>; 2]);
 
@@ -55,6 +64,8 @@ pub(super) struct FetchedRecord {
     pub has_replaced_key: bool,
     /// The settings that add to a list of the owner's, in the transaction that stores them.
     pub reports: Vec<Record>,
+    /// The keys of the settings that were converted from release 0.4.0, with their stamps.
+    pub converted_stamps: BTreeMap<String, Time>,
 }
 
 /// Returns whether the setting `record` has a refusal or a split.
@@ -64,7 +75,44 @@ pub(super) fn is_report(record: &Record) -> bool {
         || record.key.starts_with(&format_setting_key(SPLIT_SECTION, ""))
 }
 
+fn find_role_index(record: &Record) -> Option<usize> {
+    let login: Value = serde_json::from_slice(record.value.as_ref()?).ok()?;
+    ROLES.iter().position(|role| login["role"] == *role)
+}
+
 impl Node {
+    /// Merges the setting `record` of a run that this disk has lost.
+    pub(super) fn merge_setting(&mut self, mut record: Record) {
+        let own = self.find_record(&record.key);
+        let has_section = |section| record.key.starts_with(&format_setting_key(section, ""));
+        let grants_access = (has_section(CHANNEL_SECTION) && record.value.is_some())
+            || (has_section(LOGIN_SECTION)
+                && own.as_ref().and_then(find_role_index).is_some_and(|own| find_role_index(&record) > Some(own)));
+        // The owner has confirmed the restore without it, and the lost run may have undone it since.
+        if grants_access && Some(record.stamp) < self.recovery.confirmed_at {
+            return;
+        }
+        // Two conversions of an earlier release can give one stamp to two values. The lost run has followed this disk.
+        if own.is_some_and(|own| own.stamp == record.stamp && own.value != record.value) {
+            record.stamp = record.stamp.shift(1);
+        }
+        self.effects.write(Write::MergeRecord(record.into()));
+    }
+
+    /// Deletes the converted settings that the complete `record` of a lost run lacks. Its release has deleted them.
+    pub(super) fn delete_converted_settings(&mut self, record: &FetchedRecord) {
+        let Some(&max_stamp) = record.converted_stamps.values().max() else { return };
+        let prefix = format_setting_key(CONVERTED_SECTION, "");
+        for Record { key, stamp, .. } in
+            self.effects.archive.read_records(&prefix, &get_prefix_end(&prefix), usize::MAX)
+        {
+            if stamp <= max_stamp && !record.converted_stamps.contains_key(&key) {
+                let deletion = Record { key, stamp: CONVERTED_STAMP.shift(1), value: None };
+                self.effects.write(Write::MergeRecord(deletion.into()));
+            }
+        }
+    }
+
     /// Returns what may be merged of the setting `record`, which is under a replaced key. A thief may have written it, so
     /// the default is `None`. Of the decisions about a peer's keys only a block in effect remains.
     pub(super) fn filter_untrusted_setting(&self, record: Record) -> Option<Record> {

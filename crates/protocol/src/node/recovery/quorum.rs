@@ -2,7 +2,9 @@
 //!
 //! A refusal is listed once a majority of the holders has it, and those documents are sent once half of the holders have
 //! answered. The two sets always share a holder. So a list of holders that is replaced meanwhile is stored, and half of it
-//! must still answer.
+//! must still answer. A holder that has lost segments counts for neither half.
+
+use std::time::Duration;
 
 use super::Recovery;
 use crate::node::Node;
@@ -11,6 +13,8 @@ use crate::{LinkId, PublicKey, Time, wire};
 
 /// The section and the key of the setting with the replaced lists of holders that may know of an ending.
 const FORMER_HOLDERS: (&str, &str) = ("former_holders", "awaited");
+/// The absence after which a holder is replaced.
+const MAX_ABSENCE: Duration = Duration::from_hours(3 * 24);
 
 impl Node {
     /// Takes the owner's word that the documents of earlier runs still apply, so that they no longer wait for the holders.
@@ -63,24 +67,77 @@ impl Node {
         self.recovery.lost_peers.contains(&link) && self.recovery.lost_counts.contains_key(&link)
     }
 
+    /// Takes the evidence that the peer of `link` has lost segments of this node.
+    pub(super) fn mark_incomplete(&mut self, link: LinkId) {
+        self.links[link.get_index()].has_lost_segments |= self.recovery.is_outbox_waiting;
+    }
+
+    /// Returns whether the partner with `key` may have lost an ending. In a stored list, this node's key replaces it.
+    fn is_incomplete(&self, key: PublicKey) -> bool {
+        let is_marked = |link: LinkId| self.links[link.get_index()].has_lost_segments || self.has_shared_loss(link);
+        key == self.effects.signer.get_public_key() || self.find_peer_link(key).is_some_and(is_marked)
+    }
+
+    fn has_answered(&self, key: PublicKey) -> bool {
+        key == self.effects.signer.get_public_key()
+            || self.find_peer_link(key).is_some_and(|link| self.recovery.answers.contains_key(&link))
+    }
+
+    /// Returns whether the answers have each ending that two of `holder_keys` have stored, or no further one can come.
     fn has_quorum(&self, holder_keys: &[PublicKey]) -> bool {
-        let links = holder_keys.iter().filter_map(|&key| self.find_peer_link(key));
-        let answered = links.filter(|link| self.recovery.answers.contains_key(link));
-        answered.clone().count() == holder_keys.len()
-            || 2 * answered.filter(|&link| !self.has_shared_loss(link)).count() >= holder_keys.len()
+        let mut missing = holder_keys.iter().filter(|&&key| !self.has_answered(key) || self.is_incomplete(key));
+        holder_keys.iter().all(|&key| self.has_answered(key)) || (holder_keys.len() > 1 && missing.nth(1).is_none())
     }
 
     /// Stores the list of holders that is about to change, unless half have answered. One of them may still return a document.
     pub(super) fn retain_former_holders(&mut self, now: Time) {
-        let (holder_keys, mut lists) = (self.get_holder_keys(), self.recovery.former_holders.clone());
-        if !self.has_quorum(&holder_keys) && !lists.contains(&holder_keys) {
-            lists.push(holder_keys);
-            self.store_former_holders(now, lists);
+        self.add_former_holders(now, self.get_holder_keys());
+    }
+
+    /// Does the same if a holder has lost segments. After the next upload, no later run could tell that.
+    fn retain_incomplete_holders(&mut self, now: Time) {
+        let holder_keys = self.get_holder_keys();
+        if holder_keys.iter().any(|&key| self.is_incomplete(key)) {
+            self.add_former_holders(now, holder_keys);
         }
+    }
+
+    /// Does the same for the partners that have not answered after a restore, unless most holders have a record from just
+    /// before it. The lost run may have replaced those during their absence.
+    fn retain_possible_holders(&mut self, now: Time) {
+        let Recovery { answers, progress, locator, confirmed_at, former_holders_until, .. } = &*self.recovery;
+        let reviewed_at = locator.changed_at.max(*former_holders_until).max(confirmed_at.unwrap_or_default());
+        let Some(restored_at) = self.get_restored_at().filter(|time| *time > reviewed_at) else { return };
+        let holders = self.list_holders();
+        let stamps = holders.iter().filter_map(|link| progress.get(link)?.stored_at);
+        if 2 * stamps.filter(|stamp| restored_at < *stamp + MAX_ABSENCE).count() > holders.len() {
+            return;
+        }
+        let is_awaited = |link: &LinkId| !answers.contains_key(link) && !self.get_trustline(*link).is_blocked;
+        let partner_keys = Vec::from_iter(self.iter_links().filter(is_awaited).map(|link| self.get_peer_key(link)));
+        // An ending reaches two holders, so one partner may stay away.
+        if partner_keys.len() > 1 {
+            self.add_former_holders(now, partner_keys);
+        }
+    }
+
+    fn add_former_holders(&mut self, now: Time, holder_keys: Vec<PublicKey>) {
+        let own_key = self.effects.signer.get_public_key();
+        let mut lists = Vec::new();
+        for keys in self.recovery.former_holders.iter().chain((!self.has_quorum(&holder_keys)).then_some(&holder_keys))
+        {
+            let keys = Vec::from_iter(keys.iter().map(|&key| if self.is_incomplete(key) { own_key } else { key }));
+            lists.extend((!lists.contains(&keys)).then_some(keys));
+        }
+        self.store_former_holders(now, lists);
     }
 
     /// Resumes the documents of earlier runs once half of each list of holders has answered.
     pub(super) fn review_outbox(&mut self, now: Time) {
+        if self.recovery.is_outbox_waiting {
+            self.retain_possible_holders(now);
+            self.retain_incomplete_holders(now);
+        }
         if self.recovery.former_holders.iter().all(|keys| self.has_quorum(keys)) {
             self.store_former_holders(now, Vec::new());
         }
