@@ -28,7 +28,7 @@ from operator_support import (
     write_file,
 )
 
-WAYS = "recover,restore,lost_ledger,old_copy,new_key,move,stolen_key"
+WAYS = "recover,restore,lost_ledger,old_copy,stolen_key,new_key,move"
 NEW_KEY_WAYS = {"new_key", "move", "stolen_key"}
 COPY_WAYS = {"old_copy", "upgrade_copy"}
 IBANS = ["DE89370400440532013000", "GB29NWBK60161331926819", "NL91ABNA0417164300"]

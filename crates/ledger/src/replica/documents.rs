@@ -367,6 +367,11 @@ impl Replica {
             Err(rejection) if pending.is_stored => {
                 let refused_at = pending.earlier_rejection.as_ref().map_or(clocks.wall_time, |earlier| earlier.1);
                 let (link, document) = (self.connection.link, pending.get_document().clone());
+                // A client has reused the number before a holder returned this document. Saving that one would resolve
+                // any other refusal before the owner has seen it.
+                let last = self.outbox.list_matches(document.get_kind(), &document.number).last();
+                let is_replaced = pending.is_loaded && last.is_some_and(|(other, _)| other > position);
+                let rejection = if is_replaced { Rejection::Conflict } else { rejection };
                 // A request that still waits gets the rejection itself.
                 let question =
                     build_question(&document, &rejection, refused_at).filter(|_| pending.requests.is_empty());

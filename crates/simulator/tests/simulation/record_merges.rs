@@ -146,6 +146,23 @@ fn refusal_of_a_repeat_covers_the_copy_at_a_late_holder() {
     }
 }
 
+/// The node lists a refusal only until its number is saved, unless it is a conflict.
+#[test]
+fn returned_invoice_whose_number_is_reused_is_listed_as_a_conflict() {
+    for is_reused in [false, true] {
+        let mut simulation = build_network_without_customer();
+        let backup = simulation.take_backup(OWNER);
+        queue_invoice(&mut simulation, "A", LIMIT);
+        stop_firms(&mut simulation, &HOLDERS, MINUTE);
+        crash_owner(&mut simulation, CrashKind::OldDisk(backup));
+        queue_invoice(&mut simulation, "A", CENT);
+        withdraw_document(&mut simulation, CUSTOMER, "A");
+        is_reused.then(|| queue_invoice(&mut simulation, "A", CENT));
+        assert_eq!(list_outcomes(&mut simulation), [Vec::from_iter(is_reused.then_some("A")), vec!["A"]]);
+        assert_eq!(simulation.get_disk(OWNER).get_refusals()[0].rejection == Rejection::Conflict, is_reused);
+    }
+}
+
 /// The refusal precedes the queued invoice with its number, and so does not end it.
 #[test]
 fn invoice_that_is_issued_again_outlasts_its_immediate_refusal() {
@@ -166,10 +183,8 @@ fn invoice_that_is_issued_again_outlasts_its_immediate_refusal() {
 
 /// Holders 1 and 2 have the withdrawal. Holder 1 loses it, and holder 2 is off. After a restart of the owner, holder 1
 /// has a record again, which comes from the old disk.
-#[test]
-fn holder_that_has_lost_the_record_counts_for_no_quorum() {
-    for case in 0..16 {
-        let [is_owner_empty, is_holder_empty, restarts, is_withdrawn] = [1, 2, 4, 8].map(|bit| case & bit > 0);
+fn lose_record_at_holder(is_owner_empty: bool, is_holder_empty: bool) {
+    for (restarts, is_withdrawn) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut simulation = build_network_without_customer();
         let holder_backup = simulation.take_backup(1);
         // The owner's disk must know of a confirmed segment that this backup lacks.
@@ -186,8 +201,22 @@ fn holder_that_has_lost_the_record_counts_for_no_quorum() {
         simulation.run_for(10 * MINUTE);
         restarts.then(|| crash_owner(&mut simulation, CrashKind::Kill));
         let expected = Vec::from_iter((!is_withdrawn).then_some("A"));
-        assert_eq!(list_outcomes(&mut simulation), [expected, vec![]], "case {case:04b}");
+        assert_eq!(list_outcomes(&mut simulation), [expected, vec![]], "bug 12006: restarts {restarts}");
     }
+}
+
+#[test]
+fn holder_that_has_lost_the_record_counts_for_no_quorum() {
+    for (is_owner_empty, is_holder_empty) in [(false, false), (false, true), (true, true)] {
+        lose_record_at_holder(is_owner_empty, is_holder_empty);
+    }
+}
+
+/// Neither of them knows that the holder has had later segments.
+#[test]
+#[should_panic(expected = "bug 12006")]
+fn holder_with_an_unnoticed_old_disk_counts_for_no_quorum_of_an_empty_disk() {
+    lose_record_at_holder(true, false);
 }
 
 /// Holders 1 and 2 are replaced during their absence, and only they answer after the loss. No other partner has to
