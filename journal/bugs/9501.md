@@ -6,4 +6,5 @@
 - **Cause:** The node cannot tell whether a lost run has withdrawn the waiting document, and [that document decides the later ones](../ended-documents.md#passing-the-waiting-documents).
 - **Fixed in part:** An own invoice passes waiting limits if it fits the lowest of them together with the waiting invoices.
 - **Not fixed:** Other documents could pass if they have the same result with and without the waiting one. For the peer's documents that needs the waiting terms on the wire, where `Precedence` has only their position. A statement would have to spare the invoices that were submitted after it.
+- **Considered:** The peer's documents could pass a waiting `granted_limit`, which decides only the split of its credits into `over_limit`. That gives up the documented precedence of terms after each restart, and was not built.
 - **Test:** `waiting_terms_and_statements_stop_no_invoice_for_days` has the three cases, and is expected to fail.

@@ -15,7 +15,7 @@ use crate::{Digest, LinkId, Time};
 
 const MAX_LOCATOR_BLOCKS: usize = 16;
 /// A holder that is absent for longer than a weekend is replaced, if this node has itself run for [`MIN_UPTIME`].
-const MAX_ABSENCE: Duration = Duration::from_hours(3 * 24);
+pub(super) const MAX_ABSENCE: Duration = Duration::from_hours(3 * 24);
 const MIN_UPTIME: Duration = Duration::from_hours(1);
 /// Partners of closed trustlines fill the list only up to this, because half of the holders must answer after a loss.
 const MIN_HOLDER_COUNT: usize = 2;

@@ -4,17 +4,14 @@
 //! answered. The two sets always share a holder. So a list of holders that is replaced meanwhile is stored, and half of it
 //! must still answer. A holder that has lost segments counts for neither half.
 
-use std::time::Duration;
-
 use super::Recovery;
+use super::holder_list::MAX_ABSENCE;
 use crate::node::Node;
 use crate::storage::format_setting_key;
 use crate::{LinkId, PublicKey, Time, wire};
 
 /// The section and the key of the setting with the replaced lists of holders that may know of an ending.
 const FORMER_HOLDERS: (&str, &str) = ("former_holders", "awaited");
-/// The absence after which a holder is replaced.
-const MAX_ABSENCE: Duration = Duration::from_hours(3 * 24);
 
 impl Node {
     /// Takes the owner's word that the documents of earlier runs still apply, so that they no longer wait for the holders.
