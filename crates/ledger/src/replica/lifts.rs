@@ -20,8 +20,11 @@ impl Replica {
         let state = self.get_latest_state();
         let [own, peer] = [self.side, self.side.get_opposite()].map(|upstream| state.get_lift_capacity(upstream, time));
         let get_restorable = |amount| if self.has_stopped_restores { Amount::ZERO } else { amount };
+        // The follower would abort such a cancel until the sequencer's clock has reached the cut-off too.
+        let is_late =
+            self.side == Side::Follower && self.is_past_cut_off && state.does_cancel_restore(Side::Sequencer, time);
         Debts {
-            payable: peer.cancel,
+            payable: if is_late { Amount::ZERO } else { peer.cancel },
             receivable: own.cancel,
             restorable_payable: get_restorable(own.restore),
             restorable_receivable: get_restorable(peer.restore),
@@ -61,9 +64,10 @@ impl Replica {
     /// cut-off.
     pub fn update_restores(&mut self, clocks: Clocks, effects: &mut dyn Effects) -> Option<Duration> {
         let cut_off_time = self.get_latest_state().get_cut_off_time();
+        let old_flags = (self.is_past_cut_off, self.has_stopped_restores);
         self.is_past_cut_off = cut_off_time.is_some_and(|time| time <= clocks.system_time);
-        let is_stopped = cut_off_time.is_some() && self.refuses_restores(clocks);
-        if std::mem::replace(&mut self.has_stopped_restores, is_stopped) != is_stopped && self.is_synced() {
+        self.has_stopped_restores = cut_off_time.is_some() && self.refuses_restores(clocks);
+        if (self.is_past_cut_off, self.has_stopped_restores) != old_flags && self.is_synced() {
             let effect = LedgerEffect::Debts(self.connection, self.get_debts(), None, false);
             // It follows the effects of the entries so far.
             if self.side == Side::Sequencer { effects.emit_when_durable(effect) } else { effects.emit(effect) }

@@ -118,6 +118,11 @@ impl TrustlineState {
         self.compute_capacity(upstream, now).0
     }
 
+    /// Returns whether a cancel that `upstream` reserves at `now` takes back a provisional amount, as a restore does.
+    pub(crate) fn does_cancel_restore(&self, upstream: Side, now: Time) -> bool {
+        self.compute_capacity(upstream, now).1 > Amount::ZERO
+    }
+
     /// Returns the open reservation of `lift_id`.
     pub fn find_reservation(&self, lift_id: LiftId) -> Option<&Reservation> {
         self.reservations.iter().find(|reservation| reservation.reserve.lift_id == lift_id)

@@ -5,7 +5,8 @@ use sinbrook_protocol::ledger::{Document, DocumentBody, Setting, Side};
 use sinbrook_protocol::wire::{LedgerMessage, Message};
 use sinbrook_simulator::simulator::{CrashKind, FaultKind, Options, Simulation, build_invoice};
 
-use crate::invariants::list_ends;
+use crate::debt_graph::{build_network, list_ring_edges, post_invoices};
+use crate::invariants::{get_next_cut_off, list_ends};
 use crate::support::{DAY, DEBT, HOUR, MINUTE, SAVED, SECOND, SimulationExt, add_loop, build_pair};
 
 /// Returns a pair with a delay of 48 hours, whose first firm has `side` and restarts with a clock that is off by
@@ -236,4 +237,26 @@ fn reservation_that_a_sleeping_sequencer_sends_late_stops_no_later_lift() {
     assert!(simulation.get_view(peer, firm).violation.unwrap().contains("more than a day behind"));
     simulation.run_for(HOUR);
     assert_eq!(simulation.get_total_debt(), Amount::ZERO);
+}
+
+#[test]
+fn no_lift_takes_back_a_provisional_amount_between_the_cut_offs_of_two_clocks() {
+    let edges = list_ring_edges(0..3);
+    for (seed, slow_firm) in (0..4).flat_map(|seed| (0..3).map(move |firm| (seed, firm))) {
+        let mut simulation = build_network(seed, SECOND / 100, &edges);
+        let cut_off = get_next_cut_off(simulation.get_time() + HOUR);
+        simulation.run_until(cut_off - HOUR);
+        simulation.start_fault(FaultKind::ClockStep(slow_firm, -9 * MINUTE.as_micros() as i64), SECOND);
+        post_invoices(&mut simulation, &edges);
+        simulation.run_until(cut_off + MINUTE);
+        // The payments leave the provisional amounts without debt, and close the opposite loop.
+        for &(debtor, creditor) in &edges {
+            let body = DocumentBody::Payment { amount: DEBT, invoices: Vec::new(), announcement: None };
+            assert_eq!(simulation.post_document(creditor, debtor, Document { number: "paid".into(), body }), SAVED);
+        }
+        simulation.run_until(cut_off + 9 * MINUTE + 20 * SECOND);
+        let total_debt = simulation.get_total_debt();
+        let history = simulation.assert_promises(&[]);
+        assert_eq!((history.aborted_lift_count, total_debt), (0, history.total_debt), "seed {seed}, firm {slow_firm}");
+    }
 }

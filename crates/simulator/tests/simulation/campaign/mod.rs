@@ -261,6 +261,12 @@ impl Scenario {
 
     /// Checks that the healed network has left no cycle behind, and that it keeps P5 on new debt.
     fn check_progress(&mut self) -> anyhow::Result<()> {
+        // As below, a loop can wait for the cut-off on a slower clock. Two clocks differ by at most `REST_TIMEOUT`.
+        let last_cut_off = self.simulation.get_time().get_date().get_start() + REST_TIMEOUT;
+        if self.simulation.get_time() < last_cut_off && compute_optimum(&mut self.simulation).0 > 0 {
+            self.simulation.run_until(last_cut_off);
+            self.simulation.run_until_idle(REST_TIMEOUT);
+        }
         let residual = compute_optimum(&mut self.simulation);
         ensure!(residual.0 == 0, "residual: the silent network could still cancel {residual}");
         self.trade.post_cycles(&mut self.random, &mut self.simulation);
