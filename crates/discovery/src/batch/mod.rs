@@ -174,8 +174,14 @@ impl BatchScheduler {
     /// Joins a `batch` that has arrived on `link`, unless it is a duplicate or comes too soon. Its values may be arbitrary.
     pub fn handle_batch(&mut self, context: &mut Context, link: LinkId, batch: Batch) {
         context.planner.size_sketch &= batch.size_sketch;
-        // Its starter has missed the last batch.
-        if batch.kind == BatchKind::Quiet && context.now < context.hold.end {
+        let period = clamp_period(context, Duration::from_millis(batch.period_ms.into()));
+        let is_steady = self.period == MAX_PERIOD && self.started_at.is_some_and(|time| context.now < time + HOLD_TIME);
+        // The starter of such a batch has missed the last one. In a large network some node always has.
+        if match batch.kind {
+            BatchKind::Idle => false,
+            BatchKind::Quiet if context.now < context.hold.end => true,
+            _ => is_steady && is_period_longer(self.period, period),
+        } {
             return;
         }
         self.estimator.merge_estimates(link, batch.estimates);
@@ -188,7 +194,6 @@ impl BatchScheduler {
             BatchKind::Quiet => is_due(self.started_at),
             BatchKind::Idle => self.idle_end <= context.now,
         };
-        let period = clamp_period(context, Duration::from_millis(batch.period_ms.into()));
         let starts_hold = batch.kind < BatchKind::Quiet && period > MAX_FULL_PERIOD && self.idle_end <= context.now;
         let follows_quiet_batch = self.last_batch.is_some_and(|batch| batch.kind == BatchKind::Quiet);
         if (is_new || (starts_hold && follows_quiet_batch)) && !self.joined_ids.contains(&batch.id) {
@@ -287,7 +292,8 @@ impl BatchScheduler {
     pub fn find_admission_time(&self, context: &Context, now: Time) -> Option<Time> {
         let period_end = self.started_at.map(|time| time + self.period).filter(|&time| now < time);
         let time = self.get_start_time(context).or(period_end)?;
-        Some(if self.get_due_kind(time) == BatchKind::Heartbeat { self.admitted_at + ADMISSION_INTERVAL } else { time })
+        let is_deferred = self.get_due_kind(time) == BatchKind::Heartbeat && !self.estimator.is_credit_urgent();
+        Some(if is_deferred { self.admitted_at + ADMISSION_INTERVAL } else { time })
     }
 
     /// Returns when the node starts a batch, unless another node does so first. In steady trade, most documents defer nothing.
@@ -306,7 +312,7 @@ impl BatchScheduler {
 
     /// Returns the kind of batch that is due at `time` if trade continues.
     fn get_due_kind(&self, time: Time) -> BatchKind {
-        let is_steady = self.period == MAX_PERIOD && self.idle_end <= time && !self.estimator.is_credit_urgent();
+        let is_steady = self.period == MAX_PERIOD && self.idle_end <= time;
         if is_steady && time + MAX_PERIOD / 2 < self.admitted_at + ADMISSION_INTERVAL {
             BatchKind::Heartbeat
         } else if self.full_started_at.is_some_and(|started_at| started_at + FULL_BATCH_INTERVAL <= time) {
@@ -331,6 +337,10 @@ impl BatchScheduler {
         (self.started_at, self.period) = (Some(now), clamp_period(context, own_period.max(source_period)));
         (self.has_new_invoice, self.source) = (false, source);
         self.join_flood(batch.id);
+        // A node that has missed batches waits for the others' next admission and full batch, instead of starting its overdue ones.
+        if source.is_some() && source_period >= MAX_PERIOD && is_period_longer(MAX_PERIOD, own_period) {
+            (self.admitted_at, self.full_started_at) = (now, Some(now));
+        }
         // False heartbeats must not defer debt for good, so any node can turn one into a new flood.
         if batch.kind == BatchKind::Heartbeat && self.get_due_kind(now) != BatchKind::Heartbeat {
             (source, batch.id, batch.kind) = (None, context.random.random(), self.get_due_kind(now));
@@ -345,10 +355,13 @@ impl BatchScheduler {
         }
         self.estimator.update_estimates();
         context.median_invoice = self.estimator.find_bounded_median();
-        if batch.kind == BatchKind::Heartbeat {
+        if batch.kind != BatchKind::Heartbeat {
+            self.admitted_at = now;
+        }
+        // Some node always takes credit for urgent, so that concerns only its own debt.
+        if batch.kind == BatchKind::Heartbeat && !self.estimator.is_credit_urgent() {
             context.planner.postpone_deferred_debt();
         } else {
-            self.admitted_at = now;
             context.walk_interval_scale =
                 if context.planner.has_deferred_debt() { self.period.div_duration_f64(MAX_PERIOD) } else { 1.0 };
             context.planner.start_batch(now);
@@ -384,14 +397,15 @@ impl BatchScheduler {
             hold.start = started_at;
         }
         // A heartbeat changes no threshold, because each change makes walks try the waiting plan again.
-        let is_renewal = self.admitted_at < started_at && started_at < hold.end;
+        let admitted_at = if self.estimator.is_credit_urgent() { started_at } else { self.admitted_at };
+        let is_renewal = admitted_at < started_at && started_at < hold.end;
         let is_descending = if is_renewal { hold.descent_start < hold.end } else { self.estimator.is_credit_urgent() };
         hold.end = if has_hold { started_at + HOLD_TIME.mul_f64(context.period_scale) } else { started_at };
-        hold.descent_start = if is_descending { self.admitted_at } else { hold.end };
+        hold.descent_start = if is_descending { admitted_at } else { hold.end };
         if !is_renewal {
             hold.small_amount = self.estimator.compute_small_amount(context.planner.get_up_share());
             hold.half_life = Duration::from_millis(HOLD_HALF_LIFE.mul_f64(context.period_scale).as_millis() as u64);
-            hold.is_full = self.full_started_at >= Some(self.admitted_at);
+            hold.is_full = self.full_started_at >= Some(admitted_at);
             hold.is_urgent = self.estimator.is_credit_urgent();
             hold.do_limits_bind = self.estimator.do_limits_bind() && !hold.is_urgent;
         }

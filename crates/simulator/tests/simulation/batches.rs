@@ -1,18 +1,20 @@
 //! What starts a batch, what makes small amounts wait after it, and how far each flood goes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus as Random;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::discovery::DiscoveryMessage;
+use sinbrook_protocol::discovery::{BatchKind, DiscoveryMessage};
 use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason, Setting};
-use sinbrook_simulator::simulator::{CrashKind, Fault, FaultKind, Simulation, build_invoice};
+use sinbrook_simulator::simulator::{CrashKind, Fault, FaultKind, Options, Simulation, build_invoice};
 
 use crate::debt_graph::*;
+use crate::dishonest_discovery::rewrite_messages;
 use crate::invariants::compute_optimum;
 use crate::steady_trade::{count_messages, inject_message};
 use crate::support::{HOUR, MINUTE, SECOND, SimulationExt};
@@ -220,4 +222,61 @@ fn floods_of_outages_and_planning_end_at_nodes_with_a_hold() {
         simulation.run_for(SECOND);
         assert_eq!(sum_messages(&simulation, kind), count_before, "{kind}");
     }
+}
+
+/// Runs for `duration`, and returns the kind of each batch that firm 0 has passed on.
+fn list_batch_kinds(simulation: &mut Simulation, duration: Duration) -> Vec<BatchKind> {
+    let kinds = Arc::new(Mutex::new(BTreeMap::new()));
+    let recorded_kinds = Arc::clone(&kinds);
+    rewrite_messages(simulation, 0, move |message| {
+        if let DiscoveryMessage::Batch(batch) = &message {
+            recorded_kinds.lock().unwrap().insert(batch.id, batch.kind);
+        }
+        vec![message]
+    });
+    simulation.run_for(duration);
+    Vec::from_iter(kinds.lock().unwrap().values().copied())
+}
+
+/// Returns a network with `duration` of trade ahead, to which a chain of three further firms is attached.
+fn start_trade_beside_chain(seed: u64, limit: Amount, duration: Duration) -> Simulation {
+    let edges = list_supply_edges(seed, 0..FIRM_COUNT);
+    let mut simulation = Simulation::new(FIRM_COUNT + 3, Options { seed, ..Options::default() });
+    simulation.switch_clearing(true);
+    for firms in [[50, FIRM_COUNT], [FIRM_COUNT, FIRM_COUNT + 1], [FIRM_COUNT + 1, FIRM_COUNT + 2]] {
+        simulation.open_trustline(firms, [limit; 2]);
+    }
+    open_trustlines(&mut simulation, &edges);
+    add_trade(&mut simulation, &edges, duration);
+    simulation
+}
+
+#[test]
+fn urgent_credit_of_a_few_firms_adds_no_admission_for_the_others() {
+    let mut simulation = start_trade_beside_chain(0, LARGE_AMOUNT, 40 * MINUTE);
+    for index in 0..240 {
+        for firms in [[FIRM_COUNT, FIRM_COUNT + 1], [FIRM_COUNT + 1, FIRM_COUNT + 2]] {
+            // Each invoice turns the debt around, and reaches the limit.
+            let body = build_invoice(0, Amount(LARGE_AMOUNT.0 * if index == 0 { 1 } else { 2 })).body;
+            submit_document(&mut simulation, 10 * SECOND * index as u32, firms[index % 2], firms[1 - index % 2], body);
+        }
+    }
+    simulation.run_for(20 * MINUTE);
+    let kinds = list_batch_kinds(&mut simulation, 16 * MINUTE);
+    assert!(kinds.iter().filter(|&&kind| kind != BatchKind::Heartbeat).count() <= 5, "{kinds:?}");
+}
+
+#[test]
+fn firms_that_have_missed_batches_start_no_full_one_when_they_return() {
+    [false, true].into_par_iter().for_each(|has_invoice| {
+        let mut simulation = start_trade_beside_chain(0, Amount::MAX, 90 * MINUTE);
+        simulation.run_for(5 * MINUTE);
+        simulation.start_fault(FaultKind::Crash(FIRM_COUNT, CrashKind::Shutdown), 75 * MINUTE);
+        simulation.run_for(75 * MINUTE);
+        if has_invoice {
+            add_trade(&mut simulation, &[(FIRM_COUNT + 1, FIRM_COUNT + 2)], MINUTE);
+        }
+        let kinds = list_batch_kinds(&mut simulation, 8 * MINUTE);
+        assert!(!kinds.contains(&BatchKind::Full) && kinds.len() <= 9, "{kinds:?}");
+    });
 }
