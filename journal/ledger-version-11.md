@@ -19,16 +19,12 @@ Testers found that limits refused money that had moved, and that announcements p
   A debit now ends by the payments that cover it ([8101](bugs/8101.md)).
 - Keeping a lifted credit from paying invoices ([12002](bugs/12002.md)) first left both the credit and those invoices clearable. The model found that too.
 
-## What the statement model still reports
+## What the statement model reports
 
-No excuse was added to its oracle. Of the seeds 20,000 to 29,999:
+No excuse was added to its oracle. Of the seeds 20,000 to 29,999, `histories_in_memory_satisfy_the_oracle` failed in 1 and `debtor_report_outlasts_other_credits_without_a_posted_day` in 4.
+They had three causes ([13700](bugs/13700.md), [13701](bugs/13701.md), [13702](bugs/13702.md)), and all of those seeds pass now.
 
-| Test | Version 10 | Version 11 |
-|---|---|---|
-| `histories_in_memory_satisfy_the_oracle` | Not run | 27396 |
-| `debtor_report_outlasts_other_credits_without_a_posted_day` | 22441, 23099, 23750, 27185, 29223 | 22441, 23099, 23750, 27185 |
-
-Seeds 1814, 4982 and 11475 of the second test fail with both versions. In 11475, an announcement names three invoices of a `typed` account without a posted day, whose supplier then changes to `books`.
-Its shares had filled the first two, so the third becomes clearable. 1814 and 27396 look like late commits of unlocked lifts; 27396 passes with version 10. Neither was traced to its end.
+Seed 1814 of the second test still fails, with both versions, by an error of the oracle. A lift of 200 is unlocked, a credit of 200 arises later and is lifted, and the first lift then commits.
+Each is allowed, but `check_account` takes the higher of the two allowances instead of their sum.
 
 The speed of the new rules was not measured.

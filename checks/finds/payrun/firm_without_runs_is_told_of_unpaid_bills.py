@@ -1,4 +1,3 @@
-# Expected failure: bug 12708
 """Bakery has stated its bank account so that customers can pay it, and has never made a payment run. Mill collects an invoice by direct
 debit, and excludes it. A day after its due date, Bakery's attention list says that runs leave it out. The control has no exclusion."""
 

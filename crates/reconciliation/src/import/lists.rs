@@ -55,6 +55,8 @@ pub(super) struct AccountRows<'a> {
     pub exclusion_counts: Option<ExclusionCounts>,
     pub booked_credits: Option<BookedCredits>,
     pub surplus: Option<Surplus>,
+    /// The count of the paid invoices so far that were overdue on the first bank day.
+    pub skipped_count: usize,
     /// Present for the receivables of a typed account.
     pub opening: Option<Opening>,
     pub reductions: Reductions,
@@ -118,6 +120,7 @@ impl<'a> AccountRows<'a> {
             exclusion_counts,
             booked_credits,
             surplus: None,
+            skipped_count: 0,
             opening,
             reductions,
             referenced_keys: HashSet::new(),

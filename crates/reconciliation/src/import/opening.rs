@@ -18,6 +18,8 @@ const OPENING_PREFIX: &str = "opening ";
 const DEFAULT_TERM_DAYS: i32 = 30;
 /// A paid invoice that was due longer before the first bank day counts as paid by then.
 const MAX_OVERDUE_DAYS: i32 = 60;
+/// The most skipped invoices of one account that get a note. Notes share a daily quota with the changes of terms.
+const MAX_SKIPPED_NOTES: usize = 300;
 
 /// The end of a typed account's history. The invoices that were closed by then and their credits are not in its balance.
 /// Release 0.5.0 skipped all closed rows and wrote no note, so its history ends at the first import after the upgrade.
@@ -166,7 +168,9 @@ impl AccountRows<'_> {
         }
         if due_date < bank_from {
             // A later statement asks about a credit that names it.
-            build_skipped_note(&item.number).into_iter().for_each(|note| draft.require_document(note));
+            self.skipped_count += 1;
+            let note = build_skipped_note(&item.number).filter(|_| self.skipped_count <= MAX_SKIPPED_NOTES);
+            note.into_iter().for_each(|note| drop(draft.add_document(note)));
             return (!self.load_surplus(draft).has_credit(total)).then_some(false);
         }
         let awaits_statement =

@@ -274,3 +274,24 @@ fn check_lines(trustline: &Trustline, booked: &[&BookingLine], expected: &[Booki
         key.1
     )))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 12811.
+    #[test]
+    fn removes_a_year_only_if_the_books_have_its_amount_without_it() {
+        let build_line = |(number, amount): (&str, i64)| BookingLine {
+            reference: "SO-3fa1c09e77b2-7/152".into(),
+            direction: Direction::Receivable,
+            document_number: number.into(),
+            amount: Amount(amount),
+        };
+        for (booked, expected) in [(("1", 400), "1"), (("1", 100), "1 (2027)"), (("1 (2027)", 300), "1 (2027)")] {
+            let mut lines = [("1", 100), ("1 (2027)", 300)].map(build_line);
+            adopt_booked_numbers(&mut lines, &[&build_line(booked)]);
+            assert_eq!(lines[1].document_number, expected, "{booked:?}");
+        }
+    }
+}

@@ -28,6 +28,7 @@ type PlanVersion = (Head, [bool; 4]);
 #[derive(Default)]
 pub(crate) struct UnpaidBillCache {
     today: Date,
+    has_runs: bool,
     settings: Weak<LocalSettings>,
     suppliers: BTreeMap<TrustlineId, (PlanVersion, Vec<PaymentProblem>)>,
 }
@@ -39,12 +40,13 @@ impl Service {
         filter: &AttentionFilter,
     ) -> Result<Vec<PaymentProblem>, ServiceError> {
         let mut problems = Vec::new();
-        // A firm without an account makes no runs.
+        // A firm without an account cannot make runs.
         if self.local_settings.get().bank_details.is_none() {
             return Ok(problems);
         }
         let now = to_timestamp(read_wall_clock());
-        for run in self.read_runs().await?.iter().filter(|run| run.summary.created_at + MIN_RUN_AGE < now) {
+        let runs = self.read_runs().await?;
+        for run in runs.iter().filter(|run| run.summary.created_at + MIN_RUN_AGE < now) {
             problems.extend(describe_run(&run.summary).map(|message| PaymentProblem {
                 kind: AttentionKind::UnsentPaymentRun,
                 trustline_id: None,
@@ -59,8 +61,10 @@ impl Service {
         }
         let (settings, today) = (self.local_settings.get(), self.get_firm_view().today);
         let cache = &mut *self.unpaid_bills.lock().await;
-        if cache.today != today || cache.settings.as_ptr() != Arc::as_ptr(&settings) {
-            *cache = UnpaidBillCache { today, settings: Arc::downgrade(&settings), suppliers: BTreeMap::new() };
+        let has_runs = !runs.is_empty();
+        if (cache.today, cache.has_runs) != (today, has_runs) || cache.settings.as_ptr() != Arc::as_ptr(&settings) {
+            *cache =
+                UnpaidBillCache { today, has_runs, settings: Arc::downgrade(&settings), suppliers: BTreeMap::new() };
         }
         let versions = self.read_plan_versions(filter.trustline_id).await;
         let is_cached = |id: &_| cache.suppliers.get(id).is_some_and(|(version, _)| Some(*version) == versions[id]);
@@ -69,7 +73,7 @@ impl Service {
         if ids.is_empty() {
             return Ok(problems);
         }
-        let new_problems = self.list_unpaid_bills(ids.clone(), today).await?;
+        let new_problems = self.list_unpaid_bills(ids.clone(), today, has_runs).await?;
         let later_versions = self.read_plan_versions(filter.trustline_id).await;
         for id in ids {
             match versions[&id].filter(|version| later_versions.get(&id) == Some(&Some(*version))) {
@@ -105,6 +109,7 @@ impl Service {
         &self,
         ids: BTreeSet<TrustlineId>,
         today: Date,
+        has_runs: bool,
     ) -> Result<Vec<PaymentProblem>, ServiceError> {
         let (ids, mut problems) = (Some(ids), Vec::new());
         for view in self.read_selected_accounts(ids.clone()).await {
@@ -124,12 +129,19 @@ impl Service {
         }
         let selection = RunSelection { due_by: today - 1.day(), ..RunSelection::default() };
         for supplier in self.plan_suppliers(selection, ids).await? {
+            // Before the first run, only an approval of the supplier's account shows that runs are to pay its bills.
+            if !has_runs && supplier.account.approved.is_none() {
+                continue;
+            }
             let (peer, BillPlan { bills, oldest_announcement, .. }) = (supplier.account.peer, supplier.plan);
             let old_reference = oldest_announcement.filter(|(_, day)| *day + CONFIRMATION_DAYS.days() < today);
             let mut parts = BTreeMap::new();
             for (bill, part) in bills.iter().flat_map(|bill| bill.left_out.iter().map(move |part| (bill, part))) {
                 parts.entry(part.cause).or_insert((&bill.number, Amount::ZERO)).1 += part.amount;
             }
+            // Such a firm pays these bills in another way, or not at all.
+            let held_causes = [OmissionCause::Excluded, OmissionCause::Disputed, OmissionCause::ExcessDispute];
+            parts.retain(|cause, _| has_runs || !held_causes.contains(cause));
             for (cause, (number, amount)) in parts {
                 let reference = old_reference.as_ref().map(|(reference, _)| reference.as_str());
                 let Some(remedy) = describe_remedy(cause, &format!("{:?}", peer.peer_name), number, reference) else {
