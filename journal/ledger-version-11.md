@@ -27,4 +27,12 @@ They had three causes ([13700](bugs/13700.md), [13701](bugs/13701.md), [13702](b
 Seed 1814 of the second test still fails, with both versions, by an error of the oracle. A lift of 200 is unlocked, a credit of 200 arises later and is lifted, and the first lift then commits.
 Each is allowed, but `check_account` takes the higher of the two allowances instead of their sum.
 
+Of 10,000 fresh seeds from 7,000,000 in each test, five fail, with and without those fixes:
+
+| Seeds | Cause |
+|---|---|
+| 7000739 | The same error of the oracle |
+| 7005357, 7007006, 7009057 | The ledger refuses the first export after a change to `books`, because set-offs that it lacks have used credit. The model's owner ignores that refusal |
+| 7005198 | [13703](bugs/13703.md) |
+
 The speed of the new rules was not measured.

@@ -153,6 +153,14 @@ fn bounds_of_an_invoice_outlast_a_change_of_the_source() {
     }
 }
 
+#[test]
+#[should_panic(expected = "clearable exceeds the account's bound")]
+fn open_bug_13703_credit_under_a_late_commit_lowers_what_is_clearable() {
+    let mut random = Random::new(7_005_198);
+    let (settings, mut backend) = create_memory_history(7_005_198, &mut random);
+    History::new(settings, random, &mut backend).run_days().unwrap();
+}
+
 /// Bug 13702.
 #[test]
 fn late_commit_pays_no_invoice_that_an_export_has_omitted() {
