@@ -1,4 +1,3 @@
-# Expected failure: bug 11005
 # Not in CI: it takes up to 12 minutes
 """An invoice closes a loop of 3 firms and one of 8. One trustline of the short loop is closed, one firm of the long loop has round trips of
 400 ms, and nothing fails. The short loop is lifted for good while the plan still converges, so 37.5% of the optimum is cancelled (B5)."""

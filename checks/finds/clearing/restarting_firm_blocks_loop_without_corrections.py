@@ -1,4 +1,3 @@
-# Expected failure: bug 11003
 # Not in CI: it takes up to 12 minutes
 """Four healthy firms form a loop of 700.00, and one of them has corrections off. A fifth firm with debts of 10.00, which is not on
 that loop, restarts every 20 s. The waits of the two trustlines without corrections never end together, so nothing is cancelled (B5, C8)."""

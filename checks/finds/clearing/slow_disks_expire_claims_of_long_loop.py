@@ -1,4 +1,3 @@
-# Expected failure: bug 11004
 # Not in CI: it takes up to 12 minutes
 """30 honest firms, whose disks take 0.8 s for a sync, owe each other 1,000.00 around one loop. Each lift's claim expires before its
 reservation arrives, so every lift aborts, honest links are excluded, and the loop is never cancelled (B5, C2, C8)."""

@@ -1,4 +1,3 @@
-# Expected failure: bug 11001
 # Not in CI: it takes up to 12 minutes
 """62 honest firms with round trips of 100 ms invoice each other along one loop, without any fault. The nodes take the plan that is still
 converging for stalled links, and exclude their own trustlines for doubling times, so nothing is cancelled in 10 minutes (B5, C2)."""

@@ -35,7 +35,7 @@ pub const MAX_LOW_RETURN_COUNT: u16 = 32;
 /// The same after this many returns at any levels, during which the node rises by the second number for each unit of its step.
 /// A series of returns ends with a commit, or after this time without one.
 pub const MAX_RETURN_COUNT: u16 = 32;
-pub const MAX_RETURN_RISE: i64 = 100 * EDGE_GAIN;
+pub const MAX_RETURN_RISE: i64 = 150 * EDGE_GAIN;
 pub const RETURN_MEMORY: Duration = Duration::from_secs(30);
 /// In a batch, an edge is planned as with a step of 1 if the whole plan is at most this many times as large,
 /// and younger than this.

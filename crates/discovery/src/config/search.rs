@@ -9,7 +9,11 @@ pub const WALK_DELAY_HOPS: u32 = 48;
 /// On a link without corrections, they wait for the sum of these times after its plan has grown. That covers two short periods.
 pub const FINAL_LINK_DELAY: Duration = Duration::from_secs(4);
 pub const FINAL_LINK_DELAY_HOPS: u32 = 256;
-/// They also wait until this time after an outage anywhere. A node floods at most one outage in the second time.
+/// While the link has had its plan for less than this time, no loop through it is lifted before the plan has converged.
+pub const MAX_FINAL_LINK_DELAY: Duration = Duration::from_secs(300);
+/// A node's excess or deficit shows that it has not, unless the amount of the loop is this many times as large.
+pub const IMBALANCE_RATIO: i128 = 16;
+/// Walks wait for up to this time after an outage anywhere. A node floods at most one outage in the second time.
 pub const OUTAGE_DELAY: Duration = Duration::from_secs(130);
 pub const OUTAGE_INTERVAL: Duration = Duration::from_secs(10);
 /// A node with a plan starts a walk within this time, unless another walk passes. Each of its walks doubles that time,
@@ -54,23 +58,30 @@ pub const MAX_HINT_COUNT: usize = 64;
 /// A route expires after this time, and after this many hop times for each edge of its loop.
 pub const MIN_ROUTE_LIFETIME: Duration = Duration::from_secs(30);
 pub const ROUTE_LIFETIME_HOPS: u32 = 8;
+/// A walk's hop counts as at least this time, because a node knows nothing of the other links on its path.
+pub const MIN_VISIT_HOP_TIME: Duration = Duration::from_millis(12);
+/// The origin of a claim renews it at this interval, for as long as the measured times of its loop explain.
+pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
+/// The reveal timeout of a lift is at least this many times the duration of its claim, and grows by the second time for each hop.
+pub const REVEAL_CLAIM_COUNT: u32 = 4;
+pub const REVEAL_HOP_TIME: Duration = Duration::from_millis(100);
 /// A claim expires one share of this time later for each edge ahead of it, and at most by the second time for each.
 pub const CLAIM_EXPIRY_SPREAD: Duration = Duration::from_secs(20);
 pub const MAX_CLAIM_EXPIRY_STAGGER: Duration = Duration::from_millis(2500);
-/// A sync of its initiator counts up to this time. The claim expires that many syncs later, and counts as taking the third number of them.
+/// A sync of its initiator counts up to this time. The claim counts as taking the second number of them.
 pub const MAX_SYNC_SECONDS: u8 = 30;
-pub const CLAIM_LIFETIME_SYNC_COUNT: u32 = 4;
 pub const CLAIM_SYNC_COUNT: u32 = 2;
 /// A link whose lift fails again is suspended for at most twice as long as before, plus this time.
 pub const SUSPENSION_INCREMENT: Duration = Duration::from_secs(10);
 /// On a link whose last suspension exceeded the first time, a claim counts as taking the second. Its lift thus has a reveal
-/// timeout of 12 s from the third failure on, of 40 s from about the fourth, and then of 100 s.
-pub const RETRY_CLAIM_DURATIONS: [(Duration, Duration); 3] = [
+/// timeout of 12 s from the third failure on, of 40 s from about the fourth, then of 100 s, and at last of the maximum.
+pub const RETRY_CLAIM_DURATIONS: [(Duration, Duration); 4] = [
     (SUSPENSION_INCREMENT, Duration::from_secs(3)),
     (Duration::from_secs(30), Duration::from_secs(10)),
-    (Duration::from_secs(60), MAX_CLAIM_DELAY),
+    (Duration::from_secs(60), Duration::from_secs(25)),
+    (Duration::from_secs(200), MAX_CLAIM_DELAY),
 ];
-pub const MAX_CLAIM_DELAY: Duration = Duration::from_secs(25);
+pub const MAX_CLAIM_DELAY: Duration = Duration::from_secs(120);
 /// A link leaves the plan after this many lost walks without an answer of its debtor, or without a change of its plan.
 /// `journal/lost-walks.md` has the counts of honest networks.
 pub const MAX_UNANSWERED_WALK_COUNT: u8 = 2;
@@ -99,10 +110,16 @@ pub const STALL_DECAY: f64 = 0.1;
 /// A node whose excess has moved for the first time floods `Planning` at the second interval.
 pub const MIN_SLOW_PLANNING_TIME: Duration = Duration::from_secs(5);
 pub const PLANNING_INTERVAL: Duration = Duration::from_secs(15);
-/// A series of those floods postpones exclusions by at most the first time, which leaves them enough of P5's 10 minutes, or
-/// before the node's first batch by the second.
+/// A series of those floods postpones exclusions by at most the longest of these times: from the end of a hold, which leaves
+/// them enough of P5's 10 minutes; from the node's last new debt; and before its first batch.
 pub const MAX_PLANNING_DELAY: Duration = Duration::from_secs(150);
+pub const MAX_PLANNING_HOPS: u32 = 12_000;
+pub const MAX_TRADE_PLANNING_DELAY: Duration = Duration::from_secs(400);
 pub const MAX_BACKLOG_PLANNING_DELAY: Duration = Duration::from_secs(600);
+/// The returns of one series restore the same plan, except while the node rises by up to this.
+pub const MAX_CROSSING_RISE: i64 = 10 * super::EDGE_GAIN;
+/// A loop with round trips of 600 ms can need this rise for each unit of the step.
+pub const MAX_SLOW_RETURN_RISE: i64 = 3 * super::MAX_RETURN_RISE;
 /// A link leaves the plan for about this time, which doubles with each exclusion up to this many times. A commit halves it.
 pub const EXCLUSION_TIME: Duration = Duration::from_secs(8);
 pub const MAX_EXCLUSION_DOUBLING_COUNT: u32 = 8;

@@ -92,6 +92,7 @@ impl Search {
         let remaining_plan = context.planner.get_outflow(link).abs();
         self.stalls.handle_commit(link, amount, remaining_plan);
         if amount >= remaining_plan {
+            self.final_links.end_wait(link);
             self.backoff.doubling_counts.entry(link).and_modify(|count| *count = count.saturating_sub(1));
         }
         self.links.update_state(&context.planner, link, |state| state.attempted_at = None);

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
-use sinbrook_ledger::{Amount, LinkId, Time};
+use sinbrook_ledger::{Amount, Debts, LinkId, Time};
 
 use super::Search;
 use crate::Context;
@@ -22,8 +22,13 @@ pub(super) struct Stalls {
     scores: BTreeMap<LinkId, (f64, Time)>,
     /// The next check, while the node has a dead end.
     check_at: Option<Time>,
-    /// The start of the current series of `Planning` floods, and its last flood.
+    /// The start of the current series of batches, `Planning` floods and signs of slow loops, and the last of them.
     planning_times: (Time, Time),
+    /// The last time at which the node's start or a document has added debt to its links.
+    debt_added_at: Time,
+    /// The last sign of a slow loop: a renewal, or an old walk on a stalled link. A claim or a lift that holds the whole plan of one
+    /// edge is a dead end for the others.
+    pub slow_loop_at: Time,
 }
 
 impl Stalls {
@@ -50,15 +55,25 @@ impl Stalls {
         })
     }
 
-    /// Returns whether slow planning explains dead ends. A neighbour can forge the floods, so they do for a limited time.
+    /// Returns whether a batch, slow planning or a slow lift explains dead ends. A neighbour can forge the evidence of each,
+    /// so they do for a limited time.
     fn poll_planning(&mut self, context: &Context) -> bool {
-        let (start, last_flood) = &mut self.planning_times;
-        if context.planning_at - *last_flood > MAX_PLANNING_DELAY || context.now < context.hold.end {
+        let (start, last_time) = &mut self.planning_times;
+        let progress_at = context.planning_at.max(self.slow_loop_at);
+        let time = progress_at.max(context.get_search_time());
+        if time - *last_time > MAX_PLANNING_DELAY || context.now < context.hold.end {
             *start = context.now;
         }
-        *last_flood = context.planning_at;
-        let max_delay = if has_had_batch(context) { MAX_PLANNING_DELAY } else { MAX_BACKLOG_PLANNING_DELAY };
-        context.now < (context.planning_at + 2 * PLANNING_INTERVAL).min(*start + max_delay)
+        *last_time = time;
+        if context.planner.is_starting(context.now) {
+            self.debt_added_at = context.now;
+        }
+        let backlog_delay = if has_had_batch(context) { Duration::ZERO } else { MAX_BACKLOG_PLANNING_DELAY };
+        let max_delay = context.congestion.get_max_planning_time().max(backlog_delay);
+        let end = (*start + max_delay).max(self.debt_added_at + MAX_TRADE_PLANNING_DELAY);
+        // Dead ends reopen along their whole path, which excess has passed at least twice.
+        let reopened_at = progress_at + 2 * PLANNING_INTERVAL + (progress_at - *start) / 2;
+        context.now < reopened_at.max(context.get_search_time() + MIN_SLOW_PLANNING_TIME).min(end)
     }
 
     /// Counts a check at which `link` is stalled. The usual `interval` between two is no pause. Returns whether it must leave the plan.
@@ -86,6 +101,14 @@ fn get_wait_end(context: &Context) -> Time {
 }
 
 impl Search {
+    /// Takes the `debts` of `link` after a document, before the planner does.
+    pub fn handle_document(&mut self, context: &Context, link: LinkId, debts: Debts) {
+        let Debts { payable, receivable, .. } = context.planner.get_debts(link);
+        if debts.payable > payable || debts.receivable > receivable {
+            self.stalls.debt_added_at = context.now;
+        }
+    }
+
     /// Scores the links that are dead ends if a check is due, and schedules the next one.
     pub(super) fn check_stalls(&mut self, context: &mut Context) {
         let (now, is_planning) = (context.now, self.stalls.poll_planning(context));
@@ -97,6 +120,10 @@ impl Search {
                 self.start_walk(context);
             }
             for link in self.links.dead_ends.clone() {
+                let mut visits = self.links.get_state(link).visit_ids.iter().filter_map(|id| self.routes.get(id));
+                if visits.any(|visit| visit.forwarded_at.is_some_and(|time| time + MIN_SLOW_PLANNING_TIME < now)) {
+                    self.stalls.slow_loop_at = now;
+                }
                 // A loop whose lifts fail has dead ends until its next attempt.
                 let is_retried = self.links.get_state(link).attempted_at.is_some_and(|time| now < time + MAX_WAIT);
                 let amount = context.planner.get_outflow(link).abs().0 as f64;

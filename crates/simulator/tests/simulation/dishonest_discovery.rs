@@ -163,6 +163,9 @@ fn claim_flood_stays_within_a_quota() {
             delay_seconds: 0,
             sync_seconds: 0,
             max_wait_ms: 0,
+            sync_sum_ms: 0,
+            has_final_edge: false,
+            is_planning: false,
         })
     };
     let (quota, earlier_count) = (MAX_OPEN_RESERVATIONS as u64, count_messages(&simulation, 1, "probe"));
@@ -197,6 +200,9 @@ fn claim_that_has_not_gone_around_a_loop_starts_no_lift() {
             delay_seconds: 0,
             sync_seconds: 0,
             max_wait_ms: 0,
+            sync_sum_ms: 0,
+            has_final_edge: false,
+            is_planning: false,
         });
         // A node that has started a claim initiates its lift when it receives it again.
         for message in [build_probe(1), claim.clone(), claim] {

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use sinbrook_protocol::Amount;
-use sinbrook_simulator::simulator::{CrashKind, FaultKind, Simulation};
+use sinbrook_protocol::ledger::{Document, DocumentBody};
+use sinbrook_simulator::simulator::{CrashKind, Fault, FaultKind, Simulation};
 
 use crate::corrections::{RING_LENGTH, SHORTCUT, list_edges, switch_corrections_off};
 use crate::debt_graph::*;
 use crate::invariants::REST_TIMEOUT;
-use crate::support::{DEBT, SECOND, SimulationExt};
+use crate::slow_networks::{RoundTrips, build_slow_network};
+use crate::support::{DEBT, SAVED, SECOND, SimulationExt};
 
 /// Why a lift on [`SHORTCUT`] cannot be undone.
 #[derive(Clone, Copy, Debug)]
@@ -71,4 +73,54 @@ fn outages_that_never_end_delay_a_loop_without_corrections_by_at_most_150_second
         }
         assert_eq!(simulation.get_total_debt(), DEBT, "firm {firm}");
     }
+}
+
+/// The last invoice closes a loop of 3 firms and a longer one, whose slow links are the farthest from the short loop.
+#[test]
+fn short_loop_that_cannot_be_restored_waits_for_the_plan_of_a_slow_one() {
+    use RoundTrips::*;
+    let shapes = [(8, First(2, 200)), (8, First(2, 600)), (12, First(1, 600)), (30, Equal(100)), (20, Random(600))];
+    let cases = shapes.map(|shape| [false, true].map(|is_closed| (shape, is_closed)));
+    assert_scores(cases.as_flattened(), 6, |((length, round_trips), is_closed), seed| {
+        let (shared_edge, final_edge) = ((0, 1), (length, 0));
+        let mut edges = list_ring_edges(0..length);
+        edges.rotate_left((length / 2 + seed as u32 % 3) as usize);
+        edges.extend([(1, length), (length + 1, 2)]);
+        edges.extend((length + 1..length + 6).map(|firm| (firm + 1, firm)));
+        let mut simulation = build_slow_network(seed, &[&edges[..], &[final_edge]].concat(), round_trips);
+        post_invoices(&mut simulation, &[final_edge]);
+        if is_closed {
+            let close = Document { number: "close".into(), body: DocumentBody::Close };
+            assert_eq!(simulation.post_document(0, length, close), SAVED);
+        } else {
+            switch_corrections_off(&mut simulation, 0, length);
+        }
+        edges.retain(|&edge| edge != shared_edge);
+        post_invoices(&mut simulation, &edges);
+        simulation.run_for([2, 3, 600][seed as usize / 2 % 3] * SECOND);
+        post_invoices(&mut simulation, &[shared_edge]);
+        measure_hindsight(&mut simulation)
+    });
+}
+
+/// Each return of firm 4 adds a small loop, which shares the two links without corrections with the large one.
+#[test]
+fn firm_that_keeps_restarting_beside_a_loop_without_corrections_delays_it_only_once() {
+    let cases = [5, 20, 40, 140].map(|seconds| [CrashKind::Shutdown, CrashKind::Kill].map(|kind| (seconds, kind)));
+    assert_scores(cases.as_flattened(), 2, |(seconds, kind), seed| {
+        let (ring_edges, small_edges) = (list_ring_edges(0..4), [(1, 4), (4, 0)]);
+        let mut simulation = build_network(seed, Duration::from_millis(1), &[&ring_edges[..], &small_edges].concat());
+        [0, 2].into_iter().for_each(|peer| switch_corrections_off(&mut simulation, 1, peer));
+        small_edges.into_iter().for_each(|edge| post_invoice(&mut simulation, edge, Amount(1_000)));
+        for index in 0..2000 / seconds {
+            let start = simulation.get_time() + index * seconds * SECOND;
+            simulation.add_fault(Fault { start, duration: 2 * SECOND, kind: FaultKind::Crash(4, kind) });
+        }
+        for (edge, amount) in ring_edges.into_iter().zip([100_000, 90_000, 80_000, 70_000]) {
+            simulation.run_for(seconds * SECOND);
+            post_invoice(&mut simulation, edge, Amount(amount));
+        }
+        simulation.run_for(150 * SECOND);
+        100.0 - simulation.get_debt(3, 0).0 as f64 / 700.0
+    });
 }

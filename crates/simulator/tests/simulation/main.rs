@@ -42,6 +42,7 @@ mod restored_mode;
 mod reveal_timeout;
 mod set_offs;
 mod slow_clocks;
+mod slow_networks;
 mod stale_state;
 mod statements;
 mod steady_trade;

@@ -1,0 +1,40 @@
+# Timers in slow networks
+
+All figures are from the simulator.
+
+## The problem
+
+Honest loops with slow links or disks missed P5 ([11001](bugs/11001.md), [11003](bugs/11003.md), [11004](bugs/11004.md), [11005](bugs/11005.md)). In each case a node estimated a
+property of the whole loop from its own links.
+
+| Question | The guess | The evidence that replaces it |
+|---|---|---|
+| Is the claim lost? | 30 s, or the node's own hop time for each edge | Renewals from the origin, which has measured the loop |
+| How long will the reservation take? | The origin's disk | The sum of all slow disks, which the claim collects |
+| Has the plan converged? | 256 of the node's own hop times | No node of the loop has excess or a deficit, and no flood reports an old one |
+| Does the peer return every push? | Any 32 returns since the last commit | 32 returns that restore the same plan |
+
+A lifetime that grows with the syncs of the path so far needs no renewals. But it grows downstream, and the node before a lost claim must time out first.
+
+A flood from each lasting deficit would also show that a plan has not converged. But the victims of a liar have such deficits, and the flood would postpone its exclusion.
+The claim's two flags cost no message.
+
+## What cannot be replaced
+
+A liar can simulate a slow honest network behind it, so no evidence separates the two ([stalled links](stalled-links.md)). The evidence of progress therefore counts for a limited time.
+That time is now measured in link delays, and lasts until 400 s after the node's own last new debt, which no third firm can forge.
+
+These are the largest rises of a series of returns in honest rings whose bottleneck moves. The old limit was 2,000 for each unit of the step.
+
+| Firms (step) | Round trips of 20 ms | 200 ms | 600 ms |
+|---|---|---|---|
+| 62 (1) | Below the limit | 2,800 | 4,200 |
+| 80 (1) | 2,300 | 3,200 | 6,800 |
+| 200 (4) | Below the limit | 9,700 | 29,300 |
+
+| Rule for returned pushes | Result |
+|---|---|
+| The same plan in each return, alone | 4 of 16 runs still excluded a link |
+| A limit that grows with the node's own round trips | None on equal links. With random round trips up to 600 ms, the nodes with fast links excluded in 6 of 16 runs |
+| A limit on the speed of the rise | No difference: honest series rose by 46 to 267 levels a second for each unit of the step, and those of liars by 13 to 4,700 |
+| **9,000 for each unit of the step, or 3,000 after the planning time or without a `Planning` flood** | Chosen |
