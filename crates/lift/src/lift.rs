@@ -36,7 +36,10 @@ pub(crate) struct Lift {
     pub unlock_time: Option<Time>,
     /// Among honest nodes the lift can no longer commit, but a failure downstream delays the abort.
     pub is_unlocked: bool,
-    /// No reveal is in time any more: a poll has come from downstream, or the initiator has missed its reveal.
+    /// When the lift stalls unless it has a verdict by then. It is set while the downstream neighbour is disconnected.
+    pub stall_time: Option<Time>,
+    /// No reveal is in time any more: a poll has come from downstream, that neighbour stays disconnected, or the initiator has
+    /// missed its reveal.
     pub is_stalled: bool,
     /// The initiator's reservation has returned while its trustline synced, so a copy of this node may have acted on it.
     pub has_returned_in_catch_up: bool,
@@ -70,6 +73,7 @@ impl Lift {
             lacks_upstream: false,
             unlock_time: None,
             is_unlocked: false,
+            stall_time: None,
             is_stalled: false,
             has_returned_in_catch_up: false,
             is_evictable: false,
@@ -152,6 +156,7 @@ impl Lift {
         let awaits_reveal = verdict.is_none() && (schedule.is_initiator() || schedule.is_first());
         let timeouts = [
             self.get_reveal_end().filter(|&end| awaits_reveal && now < end),
+            self.stall_time,
             self.unlock_time,
             clock
                 .get_update_time(now, age.elapsed, self.get_min_checkpoint_age(), thresholds)

@@ -10,6 +10,7 @@ use crate::RECOVERY_PERIOD;
 use crate::age::RECONNECT_GRACE;
 use crate::lift::Lift;
 use crate::record::EdgeStage;
+use crate::schedule::{MIN_UNLOCK_DELAY, STALL_DELAY};
 
 /// What a node tells a neighbour about a lift. It replaces the previous signal, and is repeated on each new connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,8 +18,8 @@ pub enum Signal {
     /// The initiator got its reservation back in time.
     Reveal(Secret),
     /// Downstream: no node from 1 to the sender has the secret, and node 1 accepts no reveal any more. Upstream: the
-    /// reservation has reached a node with a recovered lift that has no record of forwarding or revealing it, or
-    /// the initiator withdraws its reveal.
+    /// reservation has reached a node with a recovered lift that has no record of forwarding or revealing it, a node has lost its
+    /// downstream neighbour, or the initiator withdraws its reveal.
     Poll,
     /// An upstream node has aborted, or the initiator will never reveal.
     Cancel,
@@ -169,8 +170,18 @@ impl Lift {
         }
     }
 
-    /// Unlocks the lift once this node has known for the unlock delay that it cannot commit among honest nodes.
-    pub fn update_unlock(&mut self, now: Time) {
+    /// Stalls the lift once its downstream neighbour has been disconnected for [`STALL_DELAY`], so that the other edges need not
+    /// wait for a long reveal timeout. Any node can end that timeout early, so no verdict depends on this being true.
+    pub fn update_stall(&mut self, now: Time, is_disconnected: bool) {
+        let is_waiting = is_disconnected && self.record.verdict.is_none() && self.is_reveal_in_time(now);
+        let stall_time = self.stall_time.unwrap_or(now + STALL_DELAY);
+        self.is_stalled |= is_waiting && now >= stall_time;
+        self.stall_time = (is_waiting && now < stall_time).then_some(stall_time);
+    }
+
+    /// Unlocks the lift once this node has known for the unlock delay that it cannot commit among honest nodes. No abort is on
+    /// its way if the downstream neighbour `is_disconnected`.
+    pub fn update_unlock(&mut self, now: Time, is_disconnected: bool) {
         // An earlier run of the last node may have committed, so its recovered lift takes no poll for a cancel.
         let cannot_commit = match self.is_recovered() {
             true => self.is_cancelled() || (self.is_new_in_this_run && self.is_unforwarded()),
@@ -179,6 +190,7 @@ impl Lift {
         let is_waiting =
             cannot_commit && self.record.verdict.is_none() && !self.is_unlocked && !self.record.schedule.is_initiator();
         let unlock_time = self.unlock_time.unwrap_or(now + self.record.schedule.get_unlock_delay());
+        let unlock_time = if is_disconnected { unlock_time.min(now + MIN_UNLOCK_DELAY) } else { unlock_time };
         self.is_unlocked |= is_waiting && now >= unlock_time;
         self.unlock_time = (is_waiting && now < unlock_time).then_some(unlock_time);
     }

@@ -13,8 +13,10 @@ pub const RECOVERY_PERIOD: Duration = Duration::from_hours(7 * 24);
 pub const STAGGER: Duration = Duration::from_mins(10);
 const REVEAL_BASE: Duration = Duration::from_secs(5);
 const REVEAL_PER_HOP: Duration = Duration::from_millis(100);
+/// A lift outlasts a lost connection for this time, which covers the restart of a node.
+pub(crate) const STALL_DELAY: Duration = Duration::from_secs(3);
 /// A cancelled lift waits at least this long for the abort from downstream before it is unlocked.
-const MIN_UNLOCK_DELAY: Duration = Duration::from_secs(2);
+pub(crate) const MIN_UNLOCK_DELAY: Duration = Duration::from_secs(2);
 /// On a long loop it waits this long for each hop, so that an abort that is merely on its way costs no `unlock` entries.
 const UNLOCK_DELAY_PER_HOP: Duration = Duration::from_millis(160);
 /// One failed node on a loop of up to this length releases the other edges within 10 s.

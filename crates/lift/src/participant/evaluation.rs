@@ -29,9 +29,12 @@ impl Participant {
                 lift.may_lack_downstream = !lift.knows_downstream() && self.may_lack_reservations(now);
                 lift.lacks_upstream = lift.record.get_edge(Direction::Upstream).is_none()
                     && self.has_caught_up(&lift, Direction::Upstream);
+                let downstream = self.get_neighbours(&lift)[Direction::Downstream as usize];
+                let is_disconnected = downstream.is_some_and(|neighbour| !neighbour.is_synced);
+                lift.update_stall(now, is_disconnected);
                 self.age_lift(now, &mut lift);
                 self.decide_lift(now, &mut lift);
-                lift.update_unlock(now);
+                lift.update_unlock(now, is_disconnected);
                 self.send_signals(now, lift_id, &mut lift);
                 let timeout = lift.compute_timeout(now, &self.clock, self.get_caught_up_times(&lift));
                 self.table.reinsert_lift(lift_id, lift, timeout);

@@ -6,7 +6,8 @@ use rand::rngs::Xoshiro256PlusPlus as Random;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 use sinbrook_protocol::Amount;
-use sinbrook_simulator::simulator::{Fault, FaultKind, Options, Simulation, build_invoice};
+use sinbrook_simulator::checker::LogSummary;
+use sinbrook_simulator::simulator::{CrashKind, Fault, FaultKind, Options, Simulation, build_invoice};
 
 use crate::debt_graph::{assert_scores, build_network, list_ring_edges, measure_score, post_invoices};
 use crate::invariants::REST_TIMEOUT;
@@ -127,4 +128,44 @@ fn loop_with_many_firms_that_keep_pausing_clears() {
         }
         measure_score(&mut simulation)
     });
+}
+
+/// Returns the longest lock between running firms, if those at `positions` lose power for 120 s at about `progress` of the
+/// reservation's way around a loop of `hop_count` firms. Disks with a `sync_time` of over 25 ms extend its reveal timeout.
+fn measure_longest_lock(hop_count: u16, sync_time: Duration, positions: &[u16], progress: u16) -> Duration {
+    let mut ring = Ring::start(hop_count, Options { seed: progress.into(), sync_time, ..Options::default() });
+    ring.run_until_reserved(progress);
+    let failed_firms = Vec::from_iter(positions.iter().map(|&position| ring.get_firm(position)));
+    for &firm in &failed_firms {
+        ring.simulation.start_fault(FaultKind::Crash(firm, CrashKind::PowerLoss), 120 * SECOND);
+    }
+    assert_eq!(ring.simulation.assert_promises(&[]).total_debt, Amount::ZERO);
+    let is_healthy = |end: &LogSummary| !failed_firms.contains(&end.firm) && !failed_firms.contains(&end.peer);
+    let edges = ring.simulation.summarize_logs().into_iter().filter(is_healthy).flat_map(|end| end.lift_edges);
+    edges.map(|edge| edge.get_lock_duration().unwrap()).max().unwrap()
+}
+
+#[test]
+fn silent_failure_locks_the_other_edges_of_a_long_loop_for_at_most_30_seconds() {
+    let mut cases = Vec::new();
+    for (hop_count, sync_ms) in [(25, 2), (40, 90), (100, 2), (208, 2)] {
+        for position in [0, 1, hop_count / 2, hop_count - 3] {
+            let progresses = [0, position.max(1) - 1, position, position + 1, hop_count - 2];
+            cases.extend(progresses.map(|progress| (hop_count, sync_ms, position, progress)));
+        }
+    }
+    let locks = cases.into_par_iter().map(|case @ (hop_count, sync_ms, position, progress)| {
+        // A second failure leaves no edge between the two. The initiator must not be one of them.
+        let positions = if position == 0 { &[0][..] } else { &[position, position + 1] };
+        (case, measure_longest_lock(hop_count, Duration::from_millis(sync_ms), positions, progress))
+    });
+    let long_locks: Vec<_> = locks.filter(|&(_, duration)| duration > 30 * SECOND).collect();
+    assert!(long_locks.is_empty(), "as ((hop_count, sync_ms, position, progress), duration): {long_locks:.0?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 11436")]
+fn edges_between_two_failed_firms_are_locked_for_at_most_30_seconds() {
+    let duration = measure_longest_lock(25, Duration::from_millis(2), &[5, 15], 10);
+    assert!(duration <= 30 * SECOND, "bug 11436: {duration:?}");
 }
