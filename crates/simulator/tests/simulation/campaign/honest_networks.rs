@@ -334,7 +334,6 @@ impl Network {
 }
 
 #[test]
-#[should_panic(expected = "FAILED")]
 fn honest_networks_keep_p5_and_fall_silent() {
     let first_seed = get_seeds().start;
     let seeds = first_seed..first_seed + read_variable("SEED_COUNT", DEFAULT_SEED_COUNT);
