@@ -45,7 +45,7 @@ pub fn list_adjustments(
             && (trustline.matches_peer(&filter.search) || filter.search.is_match([&number]))
         {
             let document = ListedDocument::new(snapshot, id, Time(key.0), direction, number, Amount(row.get(5)?));
-            keys.push((key, trustline.link));
+            keys.push((key, Some(trustline.link)));
             items.push((key, ListedAdjustment { document, remainder: Amount(row.get(6)?) }));
         }
     }

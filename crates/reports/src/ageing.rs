@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use sinbrook_protocol::{Amount, Date, LinkId};
+use sinbrook_protocol::{Amount, Date, LinkId, Time};
 use utoipa::ToSchema;
 
 use crate::cursor::build_page;
-use crate::database::{EntryId, InvoiceStatus, Item, ItemKind};
+use crate::database::{EntryId, InvoiceStatus};
 use crate::lists::Filter;
 use crate::{Cursor, Direction, Page, PeerReference, ReportError, Snapshot, add_amounts};
 
@@ -71,35 +71,44 @@ pub fn list_ageing(
 ) -> Result<AgeingPage, ReportError> {
     let selected_link = snapshot.find_link(filter.trustline_id)?;
     let directions = [Direction::Receivable, Direction::Payable];
-    let (mut covered_amounts, mut totals) = (BTreeMap::new(), [AgedAmounts::default(); 2]);
-    let mut accounts = BTreeMap::<(LinkId, usize), AgedAmounts>::new();
+    let (mut accounts, mut totals) = (BTreeMap::<(LinkId, usize), AgedAmounts>::new(), [AgedAmounts::default(); 2]);
+    // Rows in the order of the index of statuses would each take a read of another page.
+    let mut first_ids = vec![if selected_link.is_some() { 0 } else { i64::MAX }; snapshot.trustlines.len()];
+    if selected_link.is_none() {
+        let mut query = snapshot.connection.prepare("SELECT id FROM items WHERE kind < 3 AND status < ?")?;
+        for id in query.query_map([InvoiceStatus::Paid], |row| row.get(0))? {
+            let id = id?;
+            let first_id = &mut first_ids[EntryId(id).get_link().get_index()];
+            *first_id = id.min(*first_id);
+        }
+    }
+    let sql = "SELECT id, direction, remainder, coalesce(due_date, issue_date), booked_at FROM items NOT INDEXED
+               WHERE id BETWEEN ? AND ? AND status < ?";
+    let mut query = snapshot.connection.prepare(sql)?;
     for trustline in snapshot.trustlines.iter().filter(|trustline| {
         selected_link.is_none_or(|link| link == trustline.link)
             && trustline.get_currency() == currency
             && trustline.matches_peer(&filter.search)
     }) {
-        let (amounts, credits) = trustline.read_covered_amounts(snapshot)?;
-        covered_amounts.insert(trustline.link, amounts);
+        let (coverage, mut amounts) = (trustline.read_coverage(snapshot)?, [None; 2]);
         for direction in directions.into_iter().filter(|direction| filter.direction.is_none_or(|one| one == *direction))
         {
-            let credit = credits[trustline.get_creditor_side(direction)];
-            accounts.insert((trustline.link, direction as usize), AgedAmounts { credit, ..AgedAmounts::default() });
+            let credit = coverage.credits[trustline.get_creditor_side(direction)];
+            amounts[direction as usize] = Some(AgedAmounts { credit, ..AgedAmounts::default() });
             totals[direction as usize].credit = add_amounts(totals[direction as usize].credit, credit)?;
         }
-    }
-    let (first_id, last_id) = EntryId::get_range(selected_link);
-    let mut query =
-        snapshot.connection.prepare("SELECT * FROM items WHERE kind < 3 AND status < ? AND +id BETWEEN ? AND ?")?;
-    for item in query.query_map((InvoiceStatus::Paid, first_id, last_id), Item::from_row)? {
-        let item = item?;
-        let (link, index) = (item.id.get_link(), item.direction as usize);
-        let Some(account) = accounts.get_mut(&(link, index)).filter(|_| item.kind == ItemKind::Invoice) else {
-            continue;
-        };
-        let amount = item.remainder - covered_amounts[&link].get(&item.id.get_sequence()).copied().unwrap_or_default();
-        let overdue_days = today.0 - item.due_date.or(item.issue_date).unwrap_or(item.booked_at.get_date()).0;
-        account.add_invoice(amount, overdue_days)?;
-        totals[index].add_invoice(amount, overdue_days)?;
+        let (first_id, last_id) = EntryId::get_range(Some(trustline.link));
+        let mut rows =
+            query.query((first_id.max(first_ids[trustline.link.get_index()]), last_id, InvoiceStatus::Paid))?;
+        while let Some(row) = rows.next()? {
+            let (sequence, index) = (EntryId(row.get(0)?).get_sequence(), row.get::<_, Direction>(1)? as usize);
+            let Some(account) = &mut amounts[index] else { continue };
+            let amount = Amount(row.get(2)?) - coverage.amounts.get(&sequence).copied().unwrap_or_default();
+            let overdue_days = today.0 - row.get::<_, Option<i32>>(3)?.unwrap_or(Time(row.get(4)?).get_date().0);
+            account.add_invoice(amount, overdue_days)?;
+            totals[index].add_invoice(amount, overdue_days)?;
+        }
+        accounts.extend((0..2).filter_map(|index| Some(((trustline.link, index), amounts[index]?))));
     }
     let build_row = |((link, index), amounts): ((LinkId, usize), AgedAmounts)| {
         // The receivables have negative ranks, and the payables the others.

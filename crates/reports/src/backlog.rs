@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use rusqlite::Connection;
-use sinbrook_protocol::ledger::{DocumentBody, DocumentKind, Operation, Side, TrustlineState};
+use sinbrook_protocol::ledger::{DocumentBody, DocumentKind, Entry, Operation, Side, TrustlineState};
 use sinbrook_protocol::{Amount, LinkId, Time};
 
 use crate::snapshot::read_state;
@@ -19,7 +19,7 @@ use crate::{Cursor, LedgerReader, ReportError, Snapshot, Trustline};
 const MAX_READ_COUNT: u64 = 64;
 
 /// Upper bounds of what the unbooked entries of one trustline change.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(crate) struct Backlog {
     /// No invoice that they add or date anew is booked later.
     pub last_invoice_at: Option<Time>,
@@ -27,6 +27,8 @@ pub(crate) struct Backlog {
     pub has_other_documents: bool,
     /// They may change the table `cleared`. Making a provisional amount final does not.
     pub changes_cleared_amounts: bool,
+    /// All of them, if they only make provisional amounts final. A page applies these in memory, which writes no index.
+    pub finalizations: Option<Vec<Entry>>,
 }
 
 impl Backlog {
@@ -49,6 +51,7 @@ impl Backlog {
         // A bilateral set-off of two credits changes neither sum.
         let changes_cleared_amounts = sum_cleared(old) != sum_cleared(new) || has_credit(old);
         let (mut backlog, mut last_time) = (Self { changes_cleared_amounts, ..Self::default() }, old.booked_at);
+        let mut entries = Vec::new();
         let mut is_unknown = skipped_count > booked_count;
         trustline.visit_entries(ledger, skipped_count + 1..=new.head.entry_count, |stored| {
             let (time, mut has_invoice) = (stored.entry.booked_at, false);
@@ -66,12 +69,14 @@ impl Backlog {
                 Operation::Upgrade { .. } => backlog.has_other_documents = true,
                 _ => backlog.changes_cleared_amounts = true,
             }
+            entries.extend((backlog.last_invoice_at.is_none() && !has_invoice).then(|| stored.entry.clone()));
             backlog.last_invoice_at = backlog.last_invoice_at.max((has_invoice || is_unknown).then_some(time));
             backlog.has_other_documents |= std::mem::take(&mut is_unknown);
             Ok(())
         })?;
         backlog.changes_cleared_amounts |= backlog.has_other_documents;
-        Ok(backlog)
+        let is_final = !backlog.changes_cleared_amounts && backlog.last_invoice_at.is_none() && !has_credit(new);
+        Ok(Self { finalizations: is_final.then_some(entries), ..backlog })
     }
 
     /// Returns the highest key of a credit, hold or adjustment that the entries of `trustline` may add.
@@ -94,11 +99,11 @@ impl Snapshot {
         if links.is_empty() { Ok(()) } else { Err(ReportError::Unbooked(links)) }
     }
 
-    /// Does the same for the links on which a page in descending order depends. `rows` has the keys and the links of the page
-    /// and of the row after it. `find_bound` returns the highest key of a row that a backlog may add to the list.
+    /// Does the same for the links on which a page in descending order depends. `rows` has the keys of the page and of the
+    /// row after it, each with its link unless the caller knows its current values. `find_bound` returns the highest key of a row that a backlog may add to the list.
     pub(crate) fn require_page(
         &self,
-        rows: impl Iterator<Item = (Cursor, LinkId)>,
+        rows: impl Iterator<Item = (Cursor, Option<LinkId>)>,
         limit: usize,
         find_bound: impl Fn(&Trustline, &Backlog) -> Option<Cursor>,
     ) -> Result<(), ReportError> {
@@ -109,6 +114,6 @@ impl Snapshot {
         let mut bounds = Vec::from_iter(bounds.filter(|(bound, _)| bound.is_some() && *bound >= last_key));
         // The rows of the first links may leave no room for those of the others.
         bounds.sort_by_key(|(bound, _)| Reverse(*bound));
-        self.require_links(bounds.iter().map(|(_, link)| *link).chain(rows.iter().map(|(_, link)| *link)))
+        self.require_links(bounds.iter().map(|(_, link)| *link).chain(rows.iter().filter_map(|(_, link)| *link)))
     }
 }

@@ -20,6 +20,9 @@ use super::page_scan::{Criteria, PageScan};
 use super::snapshot::Snapshot;
 use super::{Page, PeerReference, ReportError, Search, Trustline};
 
+/// How often a page scans on because unbooked set-offs have paid its rows. Then it has those booked.
+const MAX_SCAN_COUNT: usize = 4;
+
 /// The filters that both lists have.
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -196,7 +199,7 @@ pub fn list_invoices(
         Some(StatusFilter::Paid) => (Paid, Paid),
         Some(StatusFilter::Credited) => (Credited, Credited),
     };
-    let scan = filter.start_scan(snapshot, first_status as i64..=last_status as i64, cursor, limit)?;
+    let statuses = first_status as i64..=last_status as i64;
     let find_bound = |trustline: &Trustline, backlog: &Backlog| match invoice_filter.status {
         Some(StatusFilter::Unpaid) if backlog.has_other_documents => Some(Cursor::MAX),
         None | Some(StatusFilter::Unpaid) => backlog.last_invoice_at.map(|time| Cursor(time.0, i64::MAX)),
@@ -207,24 +210,50 @@ pub fn list_invoices(
         }
         Some(_) => Some(Cursor::MAX),
     };
-    let mut covered_amounts = BTreeMap::new();
-    load_page(snapshot, (scan.find_documents()?, limit), find_bound, |id| {
-        let item = Item::read(&snapshot.connection, id)?;
-        let covered = match covered_amounts.entry(id.get_link()) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(snapshot.get_trustline(id).read_covered_amounts(snapshot)?.0),
-        };
-        Ok(ListedInvoice {
-            provisional: covered.get(&id.get_sequence()).copied().unwrap_or_default(),
-            causes: item.causes.iter().map(|&part| part.into()).collect(),
-            issue_date: item.issue_date.map(to_civil_date),
-            due_date: item.due_date.map(to_civil_date),
-            remainder: item.remainder,
-            held_amount: item.remainder - item.get_free_amount(),
-            status: item.get_status(),
-            document: ListedDocument::new(snapshot, id, item.booked_at, item.direction, item.number, item.amount),
-        })
-    })
+    let find_unknown_link = |key: &Cursor| {
+        let link = EntryId(key.1).get_link();
+        snapshot.backlogs.get(&link).is_some_and(|backlog| backlog.finalizations.is_none()).then_some(link)
+    };
+    let (mut coverages, mut rows, mut moved_links) = (BTreeMap::new(), Vec::new(), Vec::new());
+    let mut scan_cursor = cursor;
+    for _ in 0..MAX_SCAN_COUNT {
+        let keys = filter.start_scan(snapshot, statuses.clone(), scan_cursor, limit)?.find_documents()?;
+        snapshot.require_page(keys.iter().map(|key| (*key, find_unknown_link(key))), limit, find_bound)?;
+        scan_cursor = keys.get(limit).copied();
+        for key in keys {
+            let id = EntryId(key.1);
+            let mut item = Item::read(&snapshot.connection, id)?;
+            let coverage = match coverages.entry(id.get_link()) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => entry.insert(snapshot.get_trustline(id).read_coverage(snapshot)?),
+            };
+            coverage
+                .changed_items
+                .get(&id.get_sequence())
+                .into_iter()
+                .for_each(|changed| item.copy_open_amounts(changed));
+            if !statuses.contains(&item.get_status_column()) {
+                moved_links.push(id.get_link());
+                continue;
+            }
+            let invoice = ListedInvoice {
+                provisional: coverage.amounts.get(&id.get_sequence()).copied().unwrap_or_default(),
+                causes: item.causes.iter().map(|&part| part.into()).collect(),
+                issue_date: item.issue_date.map(to_civil_date),
+                due_date: item.due_date.map(to_civil_date),
+                remainder: item.remainder,
+                held_amount: item.remainder - item.get_free_amount(),
+                status: item.get_status(),
+                document: ListedDocument::new(snapshot, id, item.booked_at, item.direction, item.number, item.amount),
+            };
+            rows.push((key, invoice));
+        }
+        if rows.len() > limit || scan_cursor.is_none() {
+            return Ok(build_page(rows, limit));
+        }
+    }
+    // A row that contradicts the index without a backlog is damage.
+    snapshot.require_links(moved_links).and(Err(ReportError::Diverged))
 }
 
 /// Returns up to `limit` credit notes, payments and set-offs on account that follow `cursor`.
@@ -296,7 +325,7 @@ fn load_page<T>(
     find_bound: impl Fn(&Trustline, &Backlog) -> Option<Cursor>,
     mut read_item: impl FnMut(EntryId) -> Result<T, ReportError>,
 ) -> Result<Page<T>, ReportError> {
-    snapshot.require_page(keys.iter().map(|key| (*key, EntryId(key.1).get_link())), limit, find_bound)?;
+    snapshot.require_page(keys.iter().map(|key| (*key, Some(EntryId(key.1).get_link()))), limit, find_bound)?;
     let rows = keys.into_iter().map(|key| Ok((key, read_item(EntryId(key.1))?)));
     Ok(build_page(rows.collect::<Result<_, ReportError>>()?, limit))
 }

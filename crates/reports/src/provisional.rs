@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use sinbrook_protocol::ledger::{
-    Document, DocumentBody, DocumentKey, DocumentRecord, Entry, EntryRules, History, ItemEvent, Operation, Origin,
-    Position, Queue, Row, Side, Sides, TrustlineState,
+    Document, DocumentBody, DocumentKey, DocumentRecord, Entry, EntryRules, History, Item, ItemEvent, Operation,
+    Origin, Position, Queue, Row, Side, Sides, TrustlineState,
 };
 use sinbrook_protocol::{Amount, LinkId, Time};
 use sinbrook_sqlite::row_store;
@@ -26,32 +26,47 @@ impl Trustline {
         Side::ALL.into_iter().any(|debtor| self.record.state.get_provisional_amount(debtor) > Amount::ZERO)
     }
 
-    /// Returns what the provisional amount covers of each invoice, by sequence number, and the credit that it
-    /// would leave on the account of each creditor.
-    pub(super) fn read_covered_amounts(
-        &self,
-        snapshot: &Snapshot,
-    ) -> Result<(BTreeMap<u64, Amount>, Sides<Amount>), ReportError> {
+    /// Returns what the [finalizations](crate::backlog::Backlog::finalizations) that the books lack do to the invoices, and what
+    /// the provisional amount would then pay.
+    pub(super) fn read_coverage(&self, snapshot: &Snapshot) -> Result<Coverage, ReportError> {
         let get_credits = |state: &TrustlineState| Sides(Side::ALL.map(|creditor| state.get_account(creditor).credit));
-        let mut credits = get_credits(&self.record.state);
-        let mut dry_run = DryRun { snapshot, link: self.link, amounts: BTreeMap::new(), error: Default::default() };
-        if self.has_provisional_amount() && self.assumed_final_at.is_none() {
+        let coverage = Coverage { credits: get_credits(&self.record.state), ..Coverage::default() };
+        let mut dry_run = DryRun { snapshot, link: self.link, coverage, is_trial: false, error: Default::default() };
+        let entries = snapshot.backlogs.get(&self.link).and_then(|backlog| backlog.finalizations.as_deref());
+        let is_provisional = self.has_provisional_amount() && self.assumed_final_at.is_none();
+        if is_provisional || entries.is_some() {
             let mut state = read_state(&snapshot.connection, self)?;
+            let result = entries.into_iter().flatten().try_for_each(|entry| state.apply(entry, &mut dry_run).map(drop));
+            dry_run.error.take_result().and(result.map_err(Into::into))?;
+            dry_run.is_trial = true;
             // Each entry finalizes one direction. A rejection means that restores have reserved all of it.
-            for _ in Side::ALL {
+            for _ in Side::ALL.into_iter().filter(|_| is_provisional) {
                 state.apply(&build_finalization(&state, state.booked_at, EntryRules::LATEST), &mut dry_run).ok();
             }
-            credits = get_credits(&state);
+            dry_run.coverage.credits = get_credits(&state);
         }
-        dry_run.error.take_result().map(|()| (dry_run.amounts, credits))
+        dry_run.error.take_result().map(|()| dry_run.coverage)
     }
 }
 
-/// Collects what an entry's own credit pays.
+/// What the tables lack of one trustline. The keys are sequence numbers.
+#[derive(Default)]
+pub(super) struct Coverage {
+    /// The items that unbooked finalizations have changed.
+    pub changed_items: BTreeMap<u64, Item>,
+    /// What the provisional amount covers of each invoice.
+    pub amounts: BTreeMap<u64, Amount>,
+    /// The credit that it would leave on the account of each creditor.
+    pub credits: Sides<Amount>,
+}
+
+/// Applies entries without writing to the books.
 struct DryRun<'a> {
     snapshot: &'a Snapshot,
     link: LinkId,
-    amounts: BTreeMap<u64, Amount>,
+    coverage: Coverage,
+    /// The entry is in no log.
+    is_trial: bool,
     error: DeferredError,
 }
 
@@ -65,8 +80,14 @@ impl History for DryRun<'_> {
     }
 
     fn record_event(&mut self, event: ItemEvent<'_>) {
-        if let ItemEvent::Paid { source: Some(_), item, amount } = event {
-            *self.amounts.entry(item.id.sequence).or_default() += amount;
+        match event {
+            ItemEvent::Paid { source: Some(_), item, amount } if self.is_trial => {
+                *self.coverage.amounts.entry(item.id.sequence).or_default() += amount;
+            }
+            ItemEvent::Changed(item) if !self.is_trial => {
+                self.coverage.changed_items.insert(item.id.sequence, item.clone());
+            }
+            _ => {}
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
@@ -50,7 +51,7 @@ pub struct Snapshot {
     /// Indexed by link.
     pub trustlines: Vec<Trustline>,
     /// The links whose records are ahead of the books, in a query with [`QueryScope::OnDemand`](crate::QueryScope).
-    pub(super) backlogs: BTreeMap<LinkId, Backlog>,
+    pub(super) backlogs: BTreeMap<LinkId, Arc<Backlog>>,
 }
 
 impl Trustline {

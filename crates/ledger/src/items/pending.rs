@@ -1,6 +1,7 @@
 //! Pending credits and questions: news of money that the source does not have yet.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +11,9 @@ use crate::{Amount, CreditOrigin, Date, EntryRules, HoldReason, PendingCredit, S
 
 /// The rank in [`Queue::Announced`] of the announcements that count against their invoices only once the source is `books`.
 const DEFERRED_RANK: i32 = i32::MAX - 1;
+
+/// The rows in one read for a sorted list of positions.
+const READ_AHEAD_COUNT: usize = 16;
 
 /// An open pending credit or question.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,20 +187,42 @@ impl Allocator<'_> {
         }
     }
 
-    /// Buffers the rows of [`Queue::Named`] that the pending credits up to the posted day of `creditor` name. Their positions
-    /// are hashes, so inserting them one by one would take quadratic time. It changes no row, and counts as no scan.
+    /// Buffers the rows of [`Queue::Named`] that the pending credits up to the posted day of `creditor` name, and their
+    /// invoices. Inserting hashes one by one would take quadratic time, and finding an invoice up to five reads of the store.
+    /// It changes no row, and counts as no scan.
     fn buffer_named_rows(&mut self, creditor: Side) {
-        let (posted_day, mut rows) = (self.items.get_posted_day(creditor), BTreeMap::new());
+        let posted_day = self.items.get_posted_day(creditor);
         let read_stored = |queue, from, limit| self.history.read_rows(queue, from, limit);
         let records = self.items.changes.read_rows(Queue::Pending(creditor), Position::MIN, usize::MAX, &read_stored);
         let records = records.into_iter().filter_map(|(_, row)| row.into_pending_record());
-        for (position, _) in
-            records.filter(|record| Some(record.credit.day) <= posted_day).flat_map(|record| record.names)
-        {
-            let key = (Queue::Named(creditor), position);
-            rows.extend(self.find_row(key).map(|row| (key, Some(row))));
+        let names = records.filter(|record| Some(record.credit.day) <= posted_day).flat_map(|record| record.names);
+        let positions = names.map(|(position, _)| position).collect();
+        let rows = BTreeMap::from_iter(self.find_rows(Queue::Named(creditor), &positions));
+        let ids = rows.values().filter_map(|row| if let Some(Row::Named(_, id)) = row { *id } else { None });
+        let mut positions = BTreeSet::from_iter(ids.map(ItemId::get_due_position));
+        for queue in [Queue::Waiting, Queue::Free, Queue::Held].map(|build_queue| build_queue(creditor)) {
+            let invoices = self.find_rows(queue, &positions);
+            invoices.iter().for_each(|((_, position), _)| _ = positions.remove(position));
+            self.items.changes.write_rows(invoices.into_iter().collect());
         }
         self.items.changes.write_rows(rows);
+    }
+
+    /// Returns the rows that `queue` has at `positions`. One read of the store serves the positions that are close.
+    fn find_rows(&self, queue: Queue, positions: &BTreeSet<Position>) -> Vec<((Queue, Position), Option<Row>)> {
+        // The stored rows from the last position on, and whether they are all.
+        let window = RefCell::new((VecDeque::new(), false));
+        let read_stored = |queue, from, _| {
+            let (rows, is_complete) = &mut *window.borrow_mut();
+            rows.drain(..rows.partition_point(|(position, _)| *position < from));
+            if rows.is_empty() && !*is_complete {
+                *rows = self.history.read_rows(queue, from, READ_AHEAD_COUNT).into();
+                *is_complete = rows.len() < READ_AHEAD_COUNT;
+            }
+            Vec::from_iter(rows.front().cloned())
+        };
+        let find_row = |key| Some((key, Some(self.items.changes.find_row(key, &read_stored)?)));
+        positions.iter().filter_map(|position| find_row((queue, *position))).collect()
     }
 
     /// Evaluates the account of `creditor` again, in an entry that posts no day.

@@ -1,6 +1,7 @@
 //! Decides whether a row is a document of a trustline, although its number may be spelled differently or reused.
 
 use std::collections::{HashMap, HashSet};
+use std::rc::Rc;
 
 use jiff::civil::Date;
 use sinbrook_formats::import::dates::is_date;
@@ -46,10 +47,13 @@ pub(super) enum DocumentMatch {
 #[derive(Default)]
 struct KindNumbers {
     /// By number key.
-    by_key: HashMap<String, Vec<String>>,
+    by_key: HashMap<Box<str>, Numbers>,
     /// By each shorter ending of the key: `2027 5` and `5` for `re 2027 5`.
-    by_ending: HashMap<String, Vec<String>>,
+    by_ending: HashMap<Box<str>, Numbers>,
 }
+
+/// Each number is in one list for each part of its key, and most lists have one number.
+type Numbers = Vec<Rc<str>>;
 
 type UnlistedInvoices = HashMap<(Option<Date>, Amount), String>;
 
@@ -78,9 +82,14 @@ impl<'a> NumberIndex<'a> {
         }
     }
 
+    /// Frees the numbers, which take over 1 KB for each row. A later look-up reads them again.
+    pub fn release_numbers(&mut self) {
+        (self.listed_items, self.kinds) = Default::default();
+    }
+
     /// Makes later rows find the document with `number`, which is planned.
     pub fn add_number(&mut self, kind: ItemKind, number: &str) {
-        self.kinds.get_mut(&kind).into_iter().for_each(|numbers| numbers.add_number(number.into()));
+        self.kinds.get_mut(&kind).into_iter().for_each(|numbers| numbers.add_number(number));
     }
 
     /// Returns the document that `item` is, or why that is ambiguous.
@@ -94,15 +103,15 @@ impl<'a> NumberIndex<'a> {
         }
         self.load_numbers(draft, item.kind);
         let (key, numbers) = (get_number_key(&item.number), &self.kinds[&item.kind]);
-        let mut read_documents = |groups: Vec<&Vec<String>>| -> Vec<SavedDocument> {
+        let mut read_documents = |groups: Vec<&Numbers>| -> Vec<SavedDocument> {
             let numbers = groups.into_iter().flat_map(|numbers| numbers.iter().rev());
             numbers.filter_map(|number| Some(draft.find_document(creditor, kind, number)?.into())).collect()
         };
-        let mut candidates = read_documents(Vec::from_iter(numbers.by_key.get(&key)));
+        let mut candidates = read_documents(Vec::from_iter(numbers.by_key.get(&*key)));
         if candidates.is_empty() {
             // Some reports leave out the prefix of a number.
             let groups = list_endings(&key).filter_map(|ending| numbers.by_key.get(ending));
-            candidates = read_documents(groups.chain(numbers.by_ending.get(&key)).collect());
+            candidates = read_documents(groups.chain(numbers.by_ending.get(&*key)).collect());
             candidates.retain(|saved| !self.has_own_row(saved, item) && is_prefix_variant(item, saved));
         }
         if candidates.is_empty() && may_be_converted(&item.number) && !self.planner.has_statement() {
@@ -125,7 +134,7 @@ impl<'a> NumberIndex<'a> {
     /// Returns the spelling under which the creditor has the invoice that a credit note names as `number`.
     pub fn find_invoice_number(&mut self, draft: &mut AccountDraft, number: &str) -> Option<String> {
         self.load_numbers(draft, ItemKind::Invoice);
-        self.kinds[&ItemKind::Invoice].by_key.get(&get_number_key(number)).and_then(|numbers| numbers.last().cloned())
+        self.kinds[&ItemKind::Invoice].by_key.get(&*get_number_key(number))?.last().map(ToString::to_string)
     }
 
     fn list_items(&self, key: &str) -> &[&'a ImportItem] {
@@ -154,7 +163,7 @@ impl<'a> NumberIndex<'a> {
         let mut numbers = KindNumbers::default();
         for (number, _) in draft.list_numbers(self.creditor, kind.get_document_kind()) {
             if last_parts.contains(get_last_part(&get_number_key(&number))) {
-                numbers.add_number(number);
+                numbers.add_number(&number);
             }
         }
         self.kinds.insert(kind, numbers);
@@ -207,10 +216,13 @@ impl<'a> NumberIndex<'a> {
 }
 
 impl KindNumbers {
-    fn add_number(&mut self, number: String) {
-        let key = get_number_key(&number);
-        list_endings(&key).for_each(|ending| self.by_ending.entry(ending.into()).or_default().push(number.clone()));
-        self.by_key.entry(key).or_default().push(number);
+    fn add_number(&mut self, number: &str) {
+        let (key, number) = (get_number_key(number), Rc::<str>::from(number));
+        let add_to = |lists: &mut HashMap<Box<str>, Numbers>, key: &str| {
+            lists.entry(key.into()).or_insert_with(|| Vec::with_capacity(1)).push(number.clone());
+        };
+        list_endings(&key).for_each(|ending| add_to(&mut self.by_ending, ending));
+        add_to(&mut self.by_key, &key);
     }
 }
 

@@ -127,6 +127,8 @@ impl Planner<'_> {
         };
         plan.summary.concerns.extend(check_booked_set_offs(draft, &items, header));
         let stated_amount = Amount::sum_capped(items.invoices.values().map(|(open, _)| *open)) - header.credit;
+        // Applying the statement takes the most memory of all steps.
+        account_rows.numbers.release_numbers();
         let old_balance = draft.get_balance();
         let (reopened_rows, releases) = (std::mem::take(&mut items.reopened_rows), std::mem::take(&mut items.releases));
         // Payables only restrict set-offs, and receivables confirm what a rejected document should have restricted.

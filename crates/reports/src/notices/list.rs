@@ -81,6 +81,6 @@ pub fn list_notices(
         let date = trustline.record.state.booked_at.get_date();
         is_match(&trustline).then_some(Cursor(date.0.into(), trustline.link.0.into()))
     };
-    snapshot.require_page(rows.iter().map(|(key, _)| (*key, LinkId(key.1 as u32))), limit, find_bound)?;
+    snapshot.require_page(rows.iter().map(|(key, _)| (*key, Some(LinkId(key.1 as u32)))), limit, find_bound)?;
     Ok(build_page(rows, limit))
 }

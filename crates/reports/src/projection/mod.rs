@@ -6,9 +6,10 @@ mod recorder;
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{self, AtomicU64};
-use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, TryLockError};
 use std::{fs, io};
 
 use rusqlite::{Connection, ErrorCode, OpenFlags, params};
@@ -33,6 +34,10 @@ const TRANSACTION_SIZE: u64 = 200_000;
 const MIN_SLICE_SIZE: u64 = 10_000;
 /// The number of links that are booked before a query is first repeated. It doubles with each repetition.
 const FIRST_BATCH_SIZE: usize = 32;
+/// A query that has booked this many links, and needs four times as many more, catches up on all.
+const MAX_DEMANDED_COUNT: usize = 200;
+/// The pages of 4 KiB that the writer caches during a transaction.
+const CACHE_PAGE_COUNTS: RangeInclusive<i64> = 1_024..=4_096;
 /// The suffix of new books until they have the feed of the old ones.
 const STAGING_SUFFIX: &str = "-new";
 
@@ -48,6 +53,9 @@ pub enum QueryScope {
     OnDemand,
 }
 
+/// The last summary of each link that is behind, with the heads between which its entries are.
+type BacklogCache = BTreeMap<LinkId, ([Head; 2], Arc<Backlog>)>;
+
 /// The derived database of one node. Nothing is opened or created before the first query.
 pub struct Projection {
     data_directory: PathBuf,
@@ -56,22 +64,20 @@ pub struct Projection {
     catch_up_lock: Mutex<()>,
     /// Held while waiting for `writer`. It shows that a thread waits, and lets it precede the one that releases `writer`.
     writer_queue: Mutex<()>,
-    writer: Mutex<Option<Writer>>,
-    /// The number of times that the files were deleted. It is accessed only under the lock of `writer`.
+    writer: Mutex<Option<Connection>>,
+    /// The generation in which `writer` was last opened, plus one. Those books are of this version.
+    opened_generation: AtomicU64,
+    backlogs: Mutex<BacklogCache>,
+    /// The number of times that the files were deleted. It changes only under the lock of `writer`.
     generation: AtomicU64,
-}
-
-struct Writer {
-    connection: Connection,
-    /// The summaries of earlier queries, each with the head up to which it goes. Booking a link removes its summary.
-    backlogs: BTreeMap<LinkId, (Head, Backlog)>,
 }
 
 impl Projection {
     /// Returns the books in `data_directory` of the firm with `own_key`.
     pub fn new(data_directory: &Path, own_key: PublicKey) -> Self {
         let (catch_up_lock, writer_queue, writer, generation) = Default::default();
-        Self { data_directory: data_directory.into(), own_key, catch_up_lock, writer_queue, writer, generation }
+        let (data_directory, (opened_generation, backlogs)) = (data_directory.into(), Default::default());
+        Self { data_directory, own_key, catch_up_lock, writer_queue, writer, opened_generation, backlogs, generation }
     }
 
     /// Returns whether the books have been created.
@@ -96,16 +102,19 @@ impl Projection {
             // The last slice also books what the links of the earlier ones have got since, and is not interrupted there.
             let (earlier, later) = trustlines.split_at(first_index.min(trustlines.len()));
             let next_link = self.run_on_writer(&mut writer, |writer| {
-                let heads = read_heads(&writer.connection, &trustlines)?;
+                let heads = read_heads(writer, &trustlines)?;
                 let is_awaited = || matches!(self.writer_queue.try_lock(), Err(TryLockError::WouldBlock));
-                match writer.book_trustlines(ledger, later, &heads, is_awaited)? {
-                    None => writer.book_trustlines(ledger, earlier, &heads, || false),
+                match book_trustlines(writer, ledger, later, &heads, is_awaited)? {
+                    None => book_trustlines(writer, ledger, earlier, &heads, || false),
                     next_link => Ok(next_link),
                 }
             })?;
             match next_link {
                 Some(link) => first_index = link.get_index(),
-                None => return self.open_snapshot(trustlines, BTreeMap::new()),
+                None => {
+                    self.backlogs.lock().unwrap_or_else(PoisonError::into_inner).clear();
+                    return Ok(Snapshot { trustlines, ..self.open_snapshot()? });
+                }
             }
         }
     }
@@ -130,34 +139,49 @@ impl Projection {
         if scope == QueryScope::All {
             return run_unlocked(self.catch_up(ledger, departures)?);
         }
+        let is_open =
+            self.opened_generation.load(atomic::Ordering::Relaxed) > self.generation.load(atomic::Ordering::Relaxed);
+        if is_open && matches!(self.writer.try_lock(), Err(TryLockError::WouldBlock)) {
+            // The last commit may have all that the query needs. Otherwise the next attempt handles the error.
+            let run_on_last_commit = || {
+                let mut snapshot = self.open_snapshot()?;
+                snapshot.trustlines = self.read_trustlines(ledger, departures)?;
+                Trustline::set_account_codes(&mut snapshot.trustlines, account_codes);
+                snapshot.backlogs = self.read_backlogs(ledger, (&snapshot.connection, &snapshot.trustlines), scope)?;
+                query(&snapshot)
+            };
+            if let Ok(result) = run_on_last_commit() {
+                return Ok(result);
+            }
+        }
         let mut writer = self.lock_writer();
         let mut trustlines = self.read_trustlines(ledger, departures)?;
         Trustline::set_account_codes(&mut trustlines, account_codes);
         let (mut links, mut batch_size) = (BTreeSet::new(), FIRST_BATCH_SIZE);
         loop {
-            let backlogs = self.run_on_writer(&mut writer, |writer| {
-                let heads = read_heads(&writer.connection, &trustlines)?;
-                let is_needed = |trustline: &&Trustline| match scope {
-                    QueryScope::Trustline(id) => id == trustline.id,
-                    // No summary covers an assumed set-off.
-                    _ => {
-                        links.contains(&trustline.link)
-                            || heads[trustline.link.get_index()].1.flatten().or(trustline.assumed_final_at).is_some()
-                    }
-                };
-                writer.book_trustlines(ledger, trustlines.iter().filter(is_needed), &heads, || false)?;
-                let others = trustlines.iter().filter(|trustline| {
-                    scope == QueryScope::OnDemand && !is_needed(trustline) && !is_booked(trustline, &heads)
-                });
-                others.map(|trustline| Ok((trustline.link, writer.read_backlog(ledger, trustline)?))).collect()
+            let snapshot = self.run_on_writer(&mut writer, |writer| {
+                let heads = read_heads(writer, &trustlines)?;
+                let is_needed =
+                    |trustline: &&Trustline| links.contains(&trustline.link) || is_required(trustline, &heads, scope);
+                book_trustlines(writer, ledger, trustlines.iter().filter(is_needed), &heads, || false)?;
+                let mut snapshot = self.open_snapshot()?;
+                snapshot.backlogs = self.read_backlogs(ledger, (&snapshot.connection, &trustlines), scope)?;
+                Ok(snapshot)
             })?;
-            let snapshot = self.open_snapshot(trustlines, backlogs)?;
+            let snapshot = Snapshot { trustlines, ..snapshot };
             if snapshot.backlogs.is_empty() {
                 drop(writer);
                 return run_unlocked(snapshot);
             }
             // The lock keeps the books from passing `trustlines`, so new entries cannot prolong this loop.
             match query(&snapshot) {
+                // Other queries can interrupt a catch-up, but not this loop.
+                Err(ReportError::Unbooked(needed_links))
+                    if links.len().min(needed_links.len() / 4) > MAX_DEMANDED_COUNT =>
+                {
+                    drop((snapshot, writer));
+                    return run_unlocked(self.catch_up(ledger, departures)?);
+                }
                 Err(ReportError::Unbooked(needed_links)) => links.extend(needed_links.into_iter().take(batch_size)),
                 result => {
                     drop(writer);
@@ -168,12 +192,36 @@ impl Projection {
         }
     }
 
-    fn lock_writer(&self) -> MutexGuard<'_, Option<Writer>> {
+    /// Summarizes what the books of `connection` lack of `trustlines`, or fails if `scope` needs one of those in any case.
+    fn read_backlogs(
+        &self,
+        ledger: &dyn LedgerReader,
+        (connection, trustlines): (&Connection, &[Trustline]),
+        scope: QueryScope,
+    ) -> Result<BTreeMap<LinkId, Arc<Backlog>>, ReportError> {
+        let (heads, mut backlogs) = (read_heads(connection, trustlines)?, BTreeMap::new());
+        for trustline @ Trustline { link, .. } in trustlines.iter().filter(|trustline| !is_booked(trustline, &heads)) {
+            if is_required(trustline, &heads, scope) {
+                return Err(ReportError::Unbooked(vec![*link]));
+            } else if scope == QueryScope::OnDemand {
+                let (head, state) = heads[link.get_index()];
+                let range = [state.map_or(Head::from_trustline(trustline.id), |_| head), trustline.record.state.head];
+                let mut cache = self.backlogs.lock().unwrap_or_else(PoisonError::into_inner);
+                if cache.get(link).is_none_or(|(old_range, _)| *old_range != range) {
+                    cache.insert(*link, (range, Backlog::read(connection, ledger, trustline)?.into()));
+                }
+                backlogs.insert(*link, cache[link].1.clone());
+            }
+        }
+        Ok(backlogs)
+    }
+
+    fn lock_writer(&self) -> MutexGuard<'_, Option<Connection>> {
         let _guard = self.writer_queue.lock().unwrap_or_else(PoisonError::into_inner);
         self.writer.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// The caller has locked the writer, so the books are not ahead of the result.
+    /// No earlier snapshot is ahead of the result, nor are the books while the caller has locked the writer.
     fn read_trustlines(
         &self,
         ledger: &dyn LedgerReader,
@@ -190,8 +238,8 @@ impl Projection {
     /// Runs `task`, and again on empty books if the old ones are of no use.
     fn run_on_writer<T>(
         &self,
-        writer: &mut Option<Writer>,
-        task: impl Fn(&mut Writer) -> Result<T, ReportError>,
+        writer: &mut Option<Connection>,
+        task: impl Fn(&Connection) -> Result<T, ReportError>,
     ) -> Result<T, ReportError> {
         // The writer would keep its deleted file, which no reader can open.
         if writer.take_if(|_| !["", "-wal"].iter().all(|suffix| self.get_path(suffix).exists())).is_some() {
@@ -200,9 +248,10 @@ impl Projection {
         }
         // After an error the connection is dropped, which rolls its transaction back.
         let mut run_task = || -> Result<T, ReportError> {
-            let open_writer = || self.open_writer().map(|connection| Writer { connection, backlogs: BTreeMap::new() });
-            let mut opened = writer.take().map_or_else(open_writer, Ok)?;
-            task(&mut opened).inspect(|_| *writer = Some(opened))
+            let opened = writer.take().map_or_else(|| self.open_writer(), Ok)?;
+            self.opened_generation
+                .store(self.generation.load(atomic::Ordering::Relaxed) + 1, atomic::Ordering::Relaxed);
+            task(&opened).inspect(|_| *writer = Some(opened))
         };
         match run_task() {
             Err(error) if error.needs_rebuild() || is_contradiction(&error) => {
@@ -214,18 +263,21 @@ impl Projection {
         }
     }
 
-    /// The caller has locked the writer, because the first read fixes the snapshot.
-    fn open_snapshot(
-        &self,
-        trustlines: Vec<Trustline>,
-        backlogs: BTreeMap<LinkId, Backlog>,
-    ) -> Result<Snapshot, ReportError> {
+    /// Returns the last commit, without trustlines.
+    fn open_snapshot(&self) -> Result<Snapshot, ReportError> {
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let connection = open_checked_database(&self.get_path(""), flags)?;
+        // The first read fixes the snapshot.
         connection.execute_batch("BEGIN")?;
         read_version(&connection)?;
         let generation = self.generation.load(atomic::Ordering::Relaxed);
-        Ok(Snapshot { connection, own_key: self.own_key, generation, trustlines, backlogs })
+        Ok(Snapshot {
+            connection,
+            own_key: self.own_key,
+            generation,
+            trustlines: Vec::new(),
+            backlogs: BTreeMap::new(),
+        })
     }
 
     /// Deletes the books if `error`, of a query of `snapshot`, shows that they are damaged, so that the next read
@@ -303,49 +355,44 @@ impl Projection {
         let connection = open_checked_database(&self.get_path(""), OpenFlags::default())?;
         // With NORMAL a commit does not sync. A power loss may undo the last ones, but cannot corrupt the file.
         connection.execute_batch(
-            "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA journal_size_limit = 4194304;
-             PRAGMA cache_size = -4096;",
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA journal_size_limit = 4194304;",
         )?;
         Ok(connection)
     }
 }
 
-impl Writer {
-    /// Books `trustlines` in order. If it stops early because `is_awaited`, it returns the first link that it has left.
-    fn book_trustlines<'a>(
-        &mut self,
-        ledger: &dyn LedgerReader,
-        trustlines: impl IntoIterator<Item = &'a Trustline>,
-        heads: &[Progress],
-        is_awaited: impl Fn() -> bool,
-    ) -> Result<Option<LinkId>, ReportError> {
-        let (connection, mut next_link) = (&self.connection, None);
-        let [first_count, mut committed_count] = [connection.total_changes(); 2];
-        connection.execute_batch("BEGIN")?;
-        for trustline in trustlines.into_iter().filter(|trustline| !is_booked(trustline, heads)) {
-            if connection.total_changes() - first_count >= MIN_SLICE_SIZE && is_awaited() {
-                next_link = Some(trustline.link);
-                break;
-            }
-            if connection.total_changes() - committed_count > TRANSACTION_SIZE {
-                connection.execute_batch("COMMIT; BEGIN")?;
-                committed_count = connection.total_changes();
-            }
-            let (head, assumed_final_at) = heads[trustline.link.get_index()];
-            self.backlogs.remove(&trustline.link);
-            apply_trustline(connection, ledger, trustline, head, assumed_final_at.flatten())?;
+/// Books `trustlines` in order. If it stops early because `is_awaited`, it returns the first link that it has left.
+fn book_trustlines<'a>(
+    connection: &Connection,
+    ledger: &dyn LedgerReader,
+    trustlines: impl IntoIterator<Item = &'a Trustline>,
+    heads: &[Progress],
+    is_awaited: impl Fn() -> bool,
+) -> Result<Option<LinkId>, ReportError> {
+    let mut next_link = None;
+    // A set-off changes rows all over the index of statuses, which is about a seventh of the file.
+    let page_count: i64 = connection.pragma_query_value(None, "page_count", |row| row.get(0))?;
+    connection.pragma_update(
+        None,
+        "cache_size",
+        (page_count / 16).clamp(*CACHE_PAGE_COUNTS.start(), *CACHE_PAGE_COUNTS.end()),
+    )?;
+    let [first_count, mut committed_count] = [connection.total_changes(); 2];
+    connection.execute_batch("BEGIN")?;
+    for trustline in trustlines.into_iter().filter(|trustline| !is_booked(trustline, heads)) {
+        if connection.total_changes() - first_count >= MIN_SLICE_SIZE && is_awaited() {
+            next_link = Some(trustline.link);
+            break;
         }
-        connection.execute_batch("COMMIT; PRAGMA shrink_memory")?;
-        Ok(next_link)
-    }
-
-    fn read_backlog(&mut self, ledger: &dyn LedgerReader, trustline: &Trustline) -> Result<Backlog, ReportError> {
-        let head = trustline.record.state.head;
-        if self.backlogs.get(&trustline.link).is_none_or(|(old_head, _)| *old_head != head) {
-            self.backlogs.insert(trustline.link, (head, Backlog::read(&self.connection, ledger, trustline)?));
+        if connection.total_changes() - committed_count > TRANSACTION_SIZE {
+            connection.execute_batch("COMMIT; BEGIN")?;
+            committed_count = connection.total_changes();
         }
-        Ok(self.backlogs[&trustline.link].1)
+        let (head, assumed_final_at) = heads[trustline.link.get_index()];
+        apply_trustline(connection, ledger, trustline, head, assumed_final_at.flatten())?;
     }
+    connection.execute_batch("COMMIT; PRAGMA shrink_memory")?;
+    Ok(next_link)
 }
 
 /// Creates empty private books, unless they exist. A node keeps existing books up to date from its start instead
@@ -404,6 +451,14 @@ fn read_heads(connection: &Connection, trustlines: &[Trustline]) -> Result<Vec<P
 /// Returns whether the books cover the record of `trustline`. After an upgrade a link has a feed but no state yet.
 fn is_booked(trustline: &Trustline, heads: &[Progress]) -> bool {
     heads[trustline.link.get_index()] == (trustline.record.state.head, Some(trustline.assumed_final_at))
+}
+
+/// Returns whether every query of `scope` needs `trustline` booked. No summary covers an assumed set-off.
+fn is_required(trustline: &Trustline, heads: &[Progress], scope: QueryScope) -> bool {
+    match scope {
+        QueryScope::Trustline(id) => id == trustline.id,
+        _ => heads[trustline.link.get_index()].1.flatten().or(trustline.assumed_final_at).is_some(),
+    }
 }
 
 /// Deletes the rows of `trustline`, apart from its feed and its part of the table `cleared`.

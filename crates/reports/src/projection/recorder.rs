@@ -223,11 +223,9 @@ impl Recorder<'_> {
         {
             item.due_date = Some(changed.id.get_due_date());
         }
-        (item.remainder, item.held_amount) = (changed.remainder, changed.remainder - changed.get_unheld_amount());
-        item.causes = list_causes(changed);
-        item.is_raised =
-            changed.get_limits().approved.is_some() && item.causes.iter().any(|(cause, _)| *cause == Cause::Increase);
-        if std::mem::replace(&mut item.is_unapproved, changed.is_unapproved) && !changed.is_unapproved {
+        let was_unapproved = item.is_unapproved;
+        item.copy_open_amounts(changed);
+        if was_unapproved && !changed.is_unapproved {
             let (id, number) = (item.id, item.number.clone());
             self.record_invoice_event(HistoryEventKind::Approval, &number, id, changed.remainder)?;
         }
@@ -357,6 +355,17 @@ impl Recorder<'_> {
         let sql =
             "INSERT INTO invoice_events VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE SET amount = amount + ?6";
         execute_statement(self.connection, sql, row)
+    }
+}
+
+impl Item {
+    /// Takes the remainder, the holds, the approval and the limits of the ledger's `changed` item.
+    pub fn copy_open_amounts(&mut self, changed: &ledger::Item) {
+        (self.remainder, self.held_amount) = (changed.remainder, changed.remainder - changed.get_unheld_amount());
+        self.causes = list_causes(changed);
+        self.is_raised =
+            changed.get_limits().approved.is_some() && self.causes.iter().any(|(cause, _)| *cause == Cause::Increase);
+        self.is_unapproved = changed.is_unapproved;
     }
 }
 

@@ -85,8 +85,9 @@ fn create_hub() -> Network {
 #[test]
 fn page_after_a_cut_off_books_only_its_own_trustlines() {
     let cases = [
-        ("invoices?", 6),
-        ("invoices?status=unpaid", 6),
+        ("invoices?", 0),
+        ("invoices?status=unpaid", 0),
+        ("invoices?status=partly_paid", 100),
         ("invoices?status=held", 0),
         ("holds?", 0),
         ("credits?", 0),
@@ -110,9 +111,9 @@ fn new_invoices_one_trustline_the_feed_and_a_rebuild_wait_for_no_other_trustline
     let (ledger, projection) = (network.build_ledger(0), &network.firms[0].projection);
     let read_invoices = |snapshot: &Snapshot| read_page(snapshot, "invoices?", None, 1);
     let (page, booked_count) = run_query(projection, &ledger, QueryScope::OnDemand, read_invoices);
-    assert_eq!((page["items"][0]["number"].as_str(), booked_count), (Some("NEW"), 3));
+    assert_eq!((page["items"][0]["number"].as_str(), booked_count), (Some("NEW"), 1));
     let scope = QueryScope::Trustline(network.get_trustline_id(50));
-    assert_eq!(run_query(projection, &ledger, scope, |_| Ok(Value::Null)).1, 4);
+    assert_eq!(run_query(projection, &ledger, scope, |_| Ok(Value::Null)).1, 2);
 
     let (mut cursor, mut entries) = (None, BTreeSet::new());
     loop {
@@ -175,4 +176,30 @@ fn page_of_books_that_are_behind_equals_that_of_complete_books() {
         }
     }
     assert!(skipped_count > 0);
+}
+
+#[test]
+fn page_that_needs_no_booking_passes_a_query_that_holds_the_writer() {
+    let network = create_hub();
+    let (ledger, projection) = (network.build_ledger(0), &network.firms[0].projection);
+    let read_invoices = |snapshot: &Snapshot| read_page(snapshot, "invoices?", None, 1_000);
+    // The inner query would deadlock if it waited for the writer.
+    let read_nested = |_: &Snapshot| Ok(run_query(projection, &ledger, QueryScope::OnDemand, read_invoices).0);
+    let result = run_query(projection, &ledger, QueryScope::OnDemand, read_nested);
+    assert_eq!(result, (read_invoices(&network.read_books(0).1).unwrap(), 0));
+}
+
+#[test]
+fn page_of_unpaid_invoices_passes_those_that_unbooked_set_offs_have_paid() {
+    for (paid_count, expected_count) in [(10, 0), (40, 24)] {
+        let mut network = Network::new(&["Firm"; 51]);
+        network.ledger_version = 11;
+        (1..=50).for_each(|peer| network.issue_document(0, peer, "A", build_invoice(10, 60)));
+        (1..=50).for_each(|peer| network.append_lift(0, peer, 1, if peer > 50 - paid_count { 10 } else { 5 }));
+        network.read_books(0);
+        (1..=50).for_each(|peer| network.issue_document(0, peer, "final", DocumentBody::Finalize));
+        let query = |snapshot: &Snapshot| read_page(snapshot, "invoices?status=unpaid", None, 5);
+        let result = run_query(&network.firms[0].projection, &network.build_ledger(0), QueryScope::OnDemand, query);
+        assert_eq!(result, (query(&network.read_books(0).1).unwrap(), expected_count));
+    }
 }

@@ -241,3 +241,32 @@ fn verdicts_of_old_notes_exclude_the_invoices_that_an_import_posts_later() {
         [1900, 1969, 1970, 2026, 2027, 2999]
     );
 }
+
+#[test]
+fn day_that_ends_many_named_credits_reads_the_store_in_batches() {
+    struct CountingHistory<'a>(&'a mut dyn History, std::cell::Cell<usize>);
+    impl History for CountingHistory<'_> {
+        fn find_document(&mut self, key: &DocumentKey) -> Option<DocumentRecord> {
+            self.0.find_document(key)
+        }
+
+        fn read_rows(&self, queue: Queue, from: Position, limit: usize) -> Vec<(Position, Row)> {
+            self.1.update(|count| count + 1);
+            self.0.read_rows(queue, from, limit)
+        }
+    }
+    let mut log = create_bank_log();
+    let terms = build_terms(1_000_000, 1_000_000);
+    Side::ALL.into_iter().for_each(|side| log.issue_valid(side, DocumentBody::Limit(terms)));
+    let numbers = Vec::from_iter((0..2_000).map(|index| format!("N{index}")));
+    numbers.iter().for_each(|number| _ = log.import_invoice(number, 1, 96, false).unwrap());
+    for names in numbers.chunks(100) {
+        log.issue_valid(SELLER, build_pending(BankCredit, 100, 96, &Vec::from_iter(names.iter().map(String::as_str))));
+    }
+    let (booked_at, rules, (state, history)) = (log.now, log.rules, log.replay.split());
+    let (mut state, mut history) = (state.clone(), CountingHistory(history, 0.into()));
+    let operation = Operation::Document(Document { number: "day".into(), body: build_posting(Some(96), 96) });
+    state.apply(&Entry { booked_at, origin: Origin::Sequencer, rules, operation }, &mut history).unwrap();
+    assert_eq!(state.get_account(SELLER).pending_count, 0);
+    assert!(history.1.get() < numbers.len() / 4, "{} reads", history.1.get());
+}
