@@ -242,6 +242,8 @@ impl Supervisor {
         // The arguments only name the firm in the list of processes.
         command.arg("run").arg("--data-directory").arg(&hosting.data_directory);
         command.env(HOSTING_VARIABLE, serde_json::to_string(hosting)?);
+        // The limit of memory counts what glibc keeps free in the arena of each thread, which no other thread can use.
+        command.env("MALLOC_ARENA_MAX", "1");
         // In its own process group, a firm does not get the terminal's Ctrl-C.
         command.process_group(0).stdin(channel).stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true);
         command.spawn().with_context(|| format!("cannot start {}", path.display()))
