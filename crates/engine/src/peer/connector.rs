@@ -26,7 +26,7 @@ use crate::transport::{DisconnectionCause, ForwardError};
 fn convert_relay_error(error: io::Error) -> DialError {
     match is_limit_error(&error) {
         true => error.into(),
-        false => DialError { cause: DisconnectionCause::RelayUnreachable, detail: error.to_string() },
+        false => DialError::new(DisconnectionCause::RelayUnreachable, error.to_string()),
     }
 }
 
@@ -42,9 +42,7 @@ impl Endpoint {
                 .iter()
                 .map(async |address| match self.connect_address(address, Some(peer_key)).await {
                     Ok((stream, peer)) => Ok((stream, peer, address.as_str())),
-                    Err(DialError { cause, detail }) => {
-                        Err(DialError { cause, detail: format!("{address}: {detail}") })
-                    }
+                    Err(error) => Err(DialError { detail: format!("{address}: {}", error.detail), ..error }),
                 })
                 .collect(),
         )
@@ -86,7 +84,7 @@ impl Endpoint {
         let (stream, peer) = self.start_tls(&self.connector, socket).await?;
         if expected_key.is_some_and(|key| key != peer.first_key) {
             let detail = format!("the node at this address has another key, {}", peer.first_key);
-            return Err(DialError { cause: DisconnectionCause::WrongKey, detail });
+            return Err(DialError::new(DisconnectionCause::WrongKey, detail));
         }
         match peer.status {
             KeyStatus::Accepted | KeyStatus::Settling => Ok((stream, peer)),

@@ -1,6 +1,7 @@
 //! Outbound connections: one task for each disconnected trustline that has an address, and one for each callback.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -29,10 +30,34 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 const OUTAGE_DIVISOR: u32 = 300;
 /// The same for a peer with relays. Each attempt costs every relay a handshake, and many peers go offline at once.
 const RELAYED_OUTAGE_DIVISOR: u32 = 20;
+/// The same for [`PeerState::Stopped`].
+const STOPPED_OUTAGE_DIVISOR: u32 = 4;
 /// The least time between two announcements to all peers, which a peer that relays could otherwise trigger at will.
 pub(super) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
 /// The count of failed attempts at which the log reports a peer, once for each outage.
 const REPORTED_FAILURE_COUNT: u32 = 10;
+
+/// What the failed attempts of one outage show of a peer that can dial this node, and does so when it starts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PeerState {
+    /// It may run, and be cut off.
+    Unknown,
+    /// Its process does not run.
+    Stopped,
+    /// Its computer is off, or it has started and is overloaded. Attempts of all its partners would prolong that.
+    SlowAfterStop,
+}
+
+impl PeerState {
+    fn add_failure(self, is_port_closed: bool, is_responsive: bool) -> Self {
+        match (is_port_closed, self) {
+            (true, _) => Self::Stopped,
+            (false, Self::Stopped | Self::SlowAfterStop) if !is_responsive => Self::SlowAfterStop,
+            (false, Self::Stopped | Self::SlowAfterStop) => Self::Stopped,
+            (false, Self::Unknown) => Self::Unknown,
+        }
+    }
+}
 
 /// Serves the engine's requests until it stops.
 pub async fn run_dialer(mut requests: UnboundedReceiver<DialRequest>, endpoint: Arc<Endpoint>) {
@@ -75,6 +100,7 @@ async fn dial_until_connected(link: LinkId, is_redial: bool, endpoint: &Endpoint
     let (started_at, mut failure_count) = (Instant::now(), 0);
     let mut given_addresses = endpoint.peers.watch_given_addresses();
     let (mut is_responsive, mut slow_target) = (is_redial, None::<DialTarget>);
+    let mut peer_state = PeerState::Unknown;
     loop {
         endpoint.wait_until_reachable().await;
         while let Some(target) = slow_target.take() {
@@ -82,7 +108,7 @@ async fn dial_until_connected(link: LinkId, is_redial: bool, endpoint: &Endpoint
             if !are_all_silent(&target.addresses).await {
                 break;
             }
-            let delay = get_retry_delay(&target.addresses, started_at.elapsed());
+            let delay = get_retry_delay(&target.addresses, started_at.elapsed(), peer_state);
             timeout(delay.saturating_sub(probe_start.elapsed()), given_addresses.changed()).await.ok();
             failure_count += 1;
             report_failure(target.peer_key, failure_count, "no address answers");
@@ -92,8 +118,7 @@ async fn dial_until_connected(link: LinkId, is_redial: bool, endpoint: &Endpoint
         }
         let permit = attempt_permits[usize::from(is_responsive)].acquire().await;
         let Some(target) = endpoint.engine.get_dial_target(link).await else { return };
-        let (peer_key, retry_delay) = (target.peer_key, get_retry_delay(&target.addresses, started_at.elapsed()));
-        let attempt_start = Instant::now();
+        let (peer_key, attempt_start) = (target.peer_key, Instant::now());
         let mut attempt = Box::pin(endpoint.dial_link(link, target.clone()));
         let early_result = timeout(ACTIVE_ATTEMPT_TIME, &mut attempt).await;
         drop(permit);
@@ -103,7 +128,7 @@ async fn dial_until_connected(link: LinkId, is_redial: bool, endpoint: &Endpoint
         };
         drop(attempt);
         is_responsive = attempt_start.elapsed() < CONNECT_TIMEOUT;
-        let Err(DialError { cause, detail }) = result else {
+        let Err(DialError { cause, detail, is_port_closed }) = result else {
             // A connection that ends at once must not make this loop spin.
             sleep(add_jitter(MIN_RETRY_DELAY)).await;
             continue;
@@ -111,6 +136,10 @@ async fn dial_until_connected(link: LinkId, is_redial: bool, endpoint: &Endpoint
         endpoint.peers.set_dial_failure(peer_key, cause);
         failure_count += 1;
         report_failure(peer_key, failure_count, &detail);
+        if endpoint.has_accepted_partner.load(Ordering::Relaxed) {
+            peer_state = peer_state.add_failure(is_port_closed, is_responsive);
+        }
+        let retry_delay = get_retry_delay(&target.addresses, attempt_start - started_at, peer_state);
         timeout(retry_delay, given_addresses.changed()).await.ok();
         // A relayed link tries its direct addresses only once.
         let is_disconnected = endpoint.peers.get_connection(peer_key).state == ConnectionState::Disconnected;
@@ -145,8 +174,53 @@ pub(super) fn add_jitter(delay: Duration) -> Duration {
     delay.mul_f64(0.5 + f64::from(u16::from_le_bytes(generate_random_bytes())) / f64::from(u16::MAX))
 }
 
-fn get_retry_delay(addresses: &[String], outage: Duration) -> Duration {
+fn get_retry_delay(addresses: &[String], outage: Duration, peer_state: PeerState) -> Duration {
     let has_relay = addresses.iter().any(|address| parse_relayed_address(address).is_some());
-    let divisor = if has_relay { RELAYED_OUTAGE_DIVISOR } else { OUTAGE_DIVISOR };
+    let divisor = match peer_state {
+        PeerState::SlowAfterStop => return add_jitter(MAX_RETRY_DELAY),
+        PeerState::Stopped => STOPPED_OUTAGE_DIVISOR,
+        PeerState::Unknown if has_relay => RELAYED_OUTAGE_DIVISOR,
+        PeerState::Unknown => OUTAGE_DIVISOR,
+    };
     add_jitter((outage / divisor).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{self, ErrorKind};
+
+    use super::super::race::race_attempts;
+    use super::*;
+
+    #[test]
+    fn only_a_peer_that_has_stopped_is_polled_rarely() {
+        let (refusal, timeout, reset) = ((true, true), (false, false), (false, true));
+        for (failures, expected_counts) in [
+            ([timeout, refusal], 10..60),
+            ([refusal, reset], 10..60),
+            ([refusal, timeout], 6..17),
+            ([reset, timeout], 160..481),
+        ] {
+            let add_failure =
+                |state: PeerState, (is_port_closed, is_responsive)| state.add_failure(is_port_closed, is_responsive);
+            let peer_state = failures.into_iter().fold(PeerState::Unknown, add_failure);
+            let (mut outage, mut dial_count) = (Duration::ZERO, 0);
+            while outage < Duration::from_secs(240) {
+                outage += get_retry_delay(&["peer.example:7420".into()], outage, peer_state);
+                dial_count += 1;
+            }
+            assert!(expected_counts.contains(&dial_count), "{dial_count} dials");
+        }
+    }
+
+    #[tokio::test]
+    async fn port_counts_as_closed_only_if_every_address_refuses() {
+        for (other_kind, expected) in
+            [(ErrorKind::ConnectionRefused, true), (ErrorKind::TimedOut, false), (ErrorKind::HostUnreachable, false)]
+        {
+            let fail_attempt = async |kind| Err::<(), DialError>(io::Error::from(kind).into());
+            let result = race_attempts([other_kind, ErrorKind::ConnectionRefused].map(fail_attempt).into()).await;
+            assert_eq!(result.unwrap_err().is_port_closed, expected);
+        }
+    }
 }

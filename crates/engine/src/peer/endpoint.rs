@@ -1,6 +1,7 @@
 //! This node's end of all handshakes. The other modules add its methods.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use sinbrook_platform::descriptors::get_file_limit;
@@ -43,6 +44,8 @@ pub struct Endpoint {
     pub(super) relay_connector: TlsConnector,
     pub(super) acceptor: TlsAcceptor,
     pub(super) is_isolated: watch::Sender<bool>,
+    /// A partner has dialed this process without a relay, so others probably can too.
+    pub(super) has_accepted_partner: AtomicBool,
 }
 
 impl Endpoint {
@@ -68,6 +71,7 @@ impl Endpoint {
             connector: Arc::new(client_config).into(),
             acceptor: Arc::new(server_config).into(),
             is_isolated: watch::Sender::new(false),
+            has_accepted_partner: AtomicBool::new(false),
         }
     }
 

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use sinbrook_platform::descriptors::SocketKind;
 use sinbrook_platform::scheduling::ThreadPriority;
@@ -35,6 +36,7 @@ impl Endpoint {
             read_message::<AdmissionResult>(&mut stream).await?.map_err(|cause| DialError {
                 cause: if cause == KEY_REFUSAL { DisconnectionCause::KeyRefused } else { DisconnectionCause::Refused },
                 detail: format!("the peer refused: {}", cause.escape_debug()),
+                is_port_closed: false,
             })?;
             let instance = self.read_instance_result(&mut stream).await?;
             self.check_instance_runs(&stream, link, instance).await?;
@@ -141,6 +143,7 @@ impl Endpoint {
         write_message(&mut stream, &result.as_ref().map(drop)).await?;
         let link = result.map_err(io::Error::other)?;
         self.admit_instance(&mut stream, link, instance).await?;
+        self.has_accepted_partner.fetch_or(path.get_relay_address().is_none(), Ordering::Relaxed);
         self.attach_stream(link, peer, instance, stream, path).await
     }
 

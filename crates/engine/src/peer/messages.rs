@@ -94,11 +94,19 @@ pub(super) struct DialError {
     pub cause: DisconnectionCause,
     /// What the log shows.
     pub detail: String,
+    /// Each address has refused the TCP connection, so the peer's process does not run.
+    pub is_port_closed: bool,
+}
+
+impl DialError {
+    pub fn new(cause: DisconnectionCause, detail: String) -> Self {
+        Self { cause, detail, is_port_closed: false }
+    }
 }
 
 impl From<DisconnectionCause> for DialError {
     fn from(cause: DisconnectionCause) -> Self {
-        Self { cause, detail: cause.to_string() }
+        Self::new(cause, cause.to_string())
     }
 }
 
@@ -111,7 +119,7 @@ impl From<io::Error> for DialError {
             _ if is_limit_error(&error) => DisconnectionCause::FileLimit,
             _ => DisconnectionCause::Unreachable,
         };
-        Self { cause, detail: error.to_string() }
+        Self { cause, detail: error.to_string(), is_port_closed: error.kind() == io::ErrorKind::ConnectionRefused }
     }
 }
 

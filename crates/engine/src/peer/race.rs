@@ -27,7 +27,7 @@ pub(super) async fn race_attempts<T>(
     attempts: Vec<impl Future<Output = Result<T, DialError>>>,
 ) -> Result<T, DialError> {
     let (mut unstarted, mut running) = (attempts.into_iter(), FuturesUnordered::new());
-    let (mut cause, mut details) = (DisconnectionCause::NoAddress, Vec::new());
+    let (mut cause, mut details, mut is_port_closed) = (DisconnectionCause::NoAddress, Vec::new(), true);
     loop {
         running.extend(unstarted.next());
         match timeout(ATTEMPT_DELAY, running.next()).await {
@@ -35,8 +35,9 @@ pub(super) async fn race_attempts<T>(
             Ok(Some(Err(error))) => {
                 cause = cause.max(error.cause);
                 details.push(error.detail);
+                is_port_closed &= error.is_port_closed;
             }
-            Ok(None) => return Err(DialError { cause, detail: details.join("; ") }),
+            Ok(None) => return Err(DialError { cause, detail: details.join("; "), is_port_closed }),
             Err(_) => {}
         }
     }
