@@ -19,6 +19,8 @@ A lifetime that grows with the syncs of the path so far needs no renewals. But i
 A flood from each lasting deficit would also show that a plan has not converged. But the victims of a liar have such deficits, and the flood would postpone its exclusion.
 The claim's two flags cost no message.
 
+No flood for an excess below a 256th of its node's plan should spare final links a wait. It helped none of two missed seeds, and such an excess still raises the levels, so the peers were excluded for their returns.
+
 ## What cannot be replaced
 
 A liar can simulate a slow honest network behind it, so no evidence separates the two ([stalled links](stalled-links.md)). The evidence of progress therefore counts for a limited time.

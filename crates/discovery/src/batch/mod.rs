@@ -217,10 +217,15 @@ impl BatchScheduler {
     }
 
     /// Floods the news that old excess is moving, unless the node has done so within `interval`. A hold explains dead ends too.
-    pub fn announce_planning(&self, context: &mut Context, source: Option<LinkId>, interval: Duration) {
-        if context.hold.end <= context.now + MAX_FLOOD_TIME && context.now - context.planning_at >= interval {
+    /// `source` is the link and the id of a flood that has arrived.
+    pub fn announce_planning(&mut self, context: &mut Context, source: Option<(LinkId, u32)>, interval: Duration) {
+        if context.hold.end <= context.now + MAX_FLOOD_TIME
+            && context.now - context.planning_at >= interval
+            && let id = source.map_or_else(|| context.random.random(), |(_, id)| id)
+            && self.join_flood(id)
+        {
             context.planning_at = context.now;
-            self.overlay.flood_message(context, source, &DiscoveryMessage::Planning);
+            self.overlay.flood_message(context, source.map(|(link, _)| link), &DiscoveryMessage::Planning(id));
         }
     }
 

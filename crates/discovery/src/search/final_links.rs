@@ -6,6 +6,7 @@
 //! no other firm can renew it, and all links of a loop are open together in the end.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use sinbrook_ledger::{Amount, LinkId, Time};
 
@@ -58,7 +59,8 @@ impl FinalLinks {
             }
             if now < wait.started_at + OUTAGE_DELAY || plan.0 / 2 >= wait.plan.0 {
                 wait.plan = wait.plan.max(plan);
-                self.delay_walks(context, link);
+                // In this time a batch and its first pushes arrive.
+                self.delay_walks(context.now, link, context.congestion.get_idle_time(FINAL_LINK_DELAY_HOPS));
             }
         }
     }
@@ -68,11 +70,10 @@ impl FinalLinks {
         self.waits.remove(&link);
     }
 
-    /// Keeps walks off `link` for the time in which a batch and the first pushes arrive, unless it is delayed already.
-    pub fn delay_walks(&mut self, context: &Context, link: LinkId) {
+    /// Keeps walks off `link` for [`FINAL_LINK_DELAY`] plus `duration`, unless it is delayed already.
+    pub fn delay_walks(&mut self, now: Time, link: LinkId, duration: Duration) {
         if self.delayed_links.insert(link) {
-            let delay = FINAL_LINK_DELAY + context.congestion.get_idle_time(FINAL_LINK_DELAY_HOPS);
-            self.ends.insert((context.now + delay.min(MAX_WALK_INTERVAL), link));
+            self.ends.insert((now + (FINAL_LINK_DELAY + duration).min(MAX_WALK_INTERVAL), link));
         }
     }
 

@@ -216,7 +216,7 @@ fn floods_of_outages_and_planning_end_at_nodes_with_a_hold() {
     let mut simulation = build_network(0, LINK_DELAY, &edges);
     add_trade(&mut simulation, &edges, 10 * MINUTE);
     simulation.run_for(5 * MINUTE);
-    for message in [DiscoveryMessage::Outage(1), DiscoveryMessage::Planning] {
+    for message in [DiscoveryMessage::Outage(1), DiscoveryMessage::Planning(1)] {
         let (kind, count_before) = (message.get_kind(), sum_messages(&simulation, message.get_kind()));
         inject_message(&mut simulation, 0, message);
         simulation.run_for(SECOND);

@@ -142,7 +142,7 @@ fn measure_score(seed: u64, firm_count: u32, attack: Attack, evasion: Evasion) -
         Evasion::NoBatches => (Scenario::Trade, |_, _| false),
         Evasion::ForgedFloods => (Scenario::Trade, |message, random| {
             if random.random_ratio(1, 3) {
-                *message = DiscoveryMessage::Planning;
+                *message = DiscoveryMessage::Planning(random.random());
             }
             forge_flood(message)
         }),

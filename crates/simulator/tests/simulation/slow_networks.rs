@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
+use sinbrook_protocol::discovery::DiscoveryMessage;
 use sinbrook_protocol::node::PeerClearing;
+use sinbrook_protocol::wire::Message;
 use sinbrook_protocol::{Amount, Time};
 use sinbrook_simulator::optimum::{Debt, compute_max_circulation};
 use sinbrook_simulator::report::compute_percent;
@@ -148,4 +150,12 @@ fn long_loop_on_slow_disks_and_unequal_links_clears_without_exclusions() {
         let (invoices, now) = (Vec::from_iter(edges.iter().map(|&edge| (edge, DEBT))), simulation.get_time());
         measure_clearing(&mut simulation, &invoices, now)
     });
+}
+
+/// The flood takes 30 s around the ring, so each node would take it for a new one when it returns.
+#[test]
+fn planning_flood_does_not_circulate_on_a_slow_ring() {
+    let mut simulation = build_slow_network(0, &list_ring_edges(0..100), RoundTrips::Equal(600));
+    simulation.inject_messages(simulation.get_time(), 0, 1, vec![Message::Discovery(DiscoveryMessage::Planning(1))]);
+    assert!(simulation.run_until_idle(REST_TIMEOUT));
 }
