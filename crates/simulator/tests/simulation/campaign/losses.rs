@@ -333,7 +333,6 @@ fn short_loop_through_an_excess_over_a_limit_does_not_hide_a_longer_one() {
 }
 
 #[test]
-#[should_panic(expected = "bug 12604: resolution")]
 fn lift_that_waits_for_a_restored_node_and_then_for_a_crash_resolves_in_time() {
     Scenario::with_losses(42_000_033, WORKING_WEEK).run().expect("bug 12604");
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
+use sinbrook_protocol::Time;
 use sinbrook_simulator::checker::{FaultHistory, HistoryReport, LiftEdge, LiftKey, LogSummary, get_resolution_timeout};
 use sinbrook_simulator::simulator::{CONFIRMATION_DELAY, Fault, FaultKind, Simulation};
 
@@ -77,12 +78,14 @@ pub fn check_resolution_times(
         let timeout = get_resolution_timeout(edges[0].hop_count)
             + history.get_lost_edge_delay(firms.iter().copied(), edges.len(), edges[0].hop_count);
         for edge in edges.into_iter().filter(|edge| get_duration(edge) > timeout) {
-            let mut deadline = edge.reserved_at + timeout;
-            for fault in faults.iter().filter(|fault| firms.iter().any(|&firm| is_affected(fault, firm))) {
-                if fault.start <= deadline {
-                    deadline = deadline.max(fault.get_end() + timeout);
-                }
-            }
+            let extend_deadline = |deadline: Time| {
+                let own_faults = faults.iter().filter(|fault| firms.iter().any(|&firm| is_affected(fault, firm)));
+                own_faults.fold(deadline, |deadline, fault| match fault.start <= deadline {
+                    true => deadline.max(fault.get_end() + timeout),
+                    false => deadline,
+                })
+            };
+            let mut deadline = extend_deadline(edge.reserved_at + timeout);
             // A restored neighbour may have the next edge in its record, so it answers only after its holders or its owner.
             let waits_for_holders = |restored: u32| {
                 let is_active = |fault: &&&Fault| (fault.start..fault.get_end()).contains(&(deadline - timeout));
@@ -94,7 +97,7 @@ pub fn check_resolution_times(
                 .filter(|fault| fault.start < deadline)
                 .filter_map(|fault| fault.kind.get_rolled_back_firm());
             if simulation.get_options().holder_count > 0 && restored_firms.any(waits_for_holders) {
-                deadline = deadline + CONFIRMATION_DELAY;
+                deadline = extend_deadline(deadline + CONFIRMATION_DELAY);
             }
             let excess = edge.reserved_at + get_duration(edge) - deadline;
             ensure!(excess.is_zero(), "resolution: lift {lift} stayed open {excess:?} too long on a connected loop");
