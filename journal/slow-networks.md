@@ -19,7 +19,7 @@ A lifetime that grows with the syncs of the path so far needs no renewals. But i
 A flood from each lasting deficit would also show that a plan has not converged. But the victims of a liar have such deficits, and the flood would postpone its exclusion.
 The claim's two flags cost no message.
 
-No flood for an excess below a 256th of its node's plan should spare final links a wait. It helped none of two missed seeds, and such an excess still raises the levels, so the peers were excluded for their returns.
+No flood for an excess below a 256th of its node's plan should spare final links a wait. It helped neither of two missed seeds.
 
 ## What cannot be replaced
 
