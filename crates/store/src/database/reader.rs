@@ -257,24 +257,24 @@ impl Reader {
     /// Runs `query` on one state of the database and the lift log, which has every commit that preceded the call.
     fn read_visible<T>(&self, query: impl FnOnce(&Overlay) -> Result<T, StoreError>) -> Result<T, StoreError> {
         let mut overlay = self.overlay.borrow_mut();
-        self.drop_applied_records(&mut overlay)?;
-        match &self.log_file {
-            _ if !self.is_converted => {}
-            Some(file) => overlay.read_file(file)?,
-            None => open_log(&self.data_directory)?.iter().try_for_each(|file| overlay.read_file(file))?,
+        let mut is_repeat = false;
+        loop {
+            match &self.log_file {
+                _ if !self.is_converted => {}
+                Some(file) => overlay.read_file(file)?,
+                None => open_log(&self.data_directory)?.iter().try_for_each(|file| overlay.read_file(file))?,
+            }
+            let _transaction = self.connection.unchecked_transaction()?;
+            let salt = schema::read_salt(&self.connection)?;
+            let is_current = salt == overlay.salt;
+            if !is_current {
+                *overlay = Overlay::new(salt);
+            }
+            // If the writer has restarted the log again since the first pass, the database has all that the log had then.
+            if is_current || std::mem::replace(&mut is_repeat, true) {
+                return query(&overlay);
+            }
         }
-        let _transaction = self.connection.unchecked_transaction()?;
-        // If the writer has restarted the log meanwhile, the database now has all that the log had.
-        self.drop_applied_records(&mut overlay)?;
-        query(&overlay)
-    }
-
-    fn drop_applied_records(&self, overlay: &mut Overlay) -> rusqlite::Result<()> {
-        let salt = schema::read_salt(&self.connection)?;
-        if salt != overlay.salt {
-            *overlay = Overlay::new(salt);
-        }
-        Ok(())
     }
 
     fn query_trustlines(&self, overlay: &Overlay) -> Result<Vec<TrustlineRecord>, StoreError> {

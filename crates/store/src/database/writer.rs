@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, OpenFlags};
 use sinbrook_platform::files::create_private_file;
+use sinbrook_protocol::ledger::Operation;
 use sinbrook_protocol::recovery::LOCATOR_KEY;
 use sinbrook_protocol::storage::{StorageReader, StoredState, Write, WriteBatch};
 use sinbrook_sqlite::sql::query_rows;
@@ -140,6 +141,9 @@ impl Store {
         };
         let locator = batch.writes.iter().rev().find_map(find_locator);
         let decision_keys = decisions::list_keys(&batch.writes);
+        if self.is_checkpoint_due(&batch.writes) {
+            self.run_checkpoint()?;
+        }
         if !self.log.append_batch(&batch)? {
             self.commit_to_database(batch.writes)?;
         }
@@ -149,13 +153,18 @@ impl Store {
         Ok(())
     }
 
-    /// Moves the lift log's records into the database, in one durable transaction with `writes`.
-    fn commit_to_database(&mut self, writes: Vec<Write>) -> Result<(), StoreError> {
+    /// Returns whether a checkpoint precedes `writes`. It takes several syncs, so a batch without a document
+    /// takes it a quarter earlier.
+    fn is_checkpoint_due(&self, writes: &[Write]) -> bool {
+        let is_document = |write: &Write| matches!(write, Write::Entry(_, stored) if matches!(stored.entry.operation, Operation::Document(_)));
+        let max_write_count = WRITES_PER_CHECKPOINT / 4 * if writes.iter().any(is_document) { 4 } else { 3 };
         let min_commit_count =
             (self.write_count / LARGE_WRITE_COUNT).clamp(MIN_COMMITS_PER_CHECKPOINT, MAX_COMMITS_PER_CHECKPOINT);
-        if self.write_count >= WRITES_PER_CHECKPOINT && self.commit_count >= min_commit_count {
-            self.run_checkpoint()?;
-        }
+        self.write_count >= max_write_count && self.commit_count >= min_commit_count
+    }
+
+    /// Moves the lift log's records into the database, in one durable transaction with `writes`.
+    fn commit_to_database(&mut self, writes: Vec<Write>) -> Result<(), StoreError> {
         self.grow_cache(&writes)?;
         let overlay = self.log.read_overlay()?;
         self.write_count += writes.len() + overlay.entries.len();

@@ -154,6 +154,21 @@ fn files_of_a_running_store_hold_every_commit_while_the_wal_is_reused() {
 }
 
 #[test]
+fn checkpoints_precede_commits_without_a_document() {
+    let directory = tempdir().unwrap();
+    let mut store = Store::open(directory.path()).unwrap();
+    let read_main_file = || fs::read(directory.path().join(LEDGER_FILE_NAME)).unwrap();
+    let first_bytes = read_main_file();
+    for sequence in (1..1000).step_by(2) {
+        let bytes = read_main_file();
+        commit_invoices(&mut store, LINK, sequence..=sequence, sequence);
+        assert!(read_main_file() == bytes, "invoice {sequence} has waited for a checkpoint");
+        commit_settle(&mut store, sequence + 1);
+    }
+    assert!(read_main_file() != first_bytes);
+}
+
+#[test]
 fn older_files_of_a_stopped_store_replace_newer_ones() {
     let (directory, copy) = (tempdir().unwrap(), tempdir().unwrap());
     commit_invoices(&mut Store::open(directory.path()).unwrap(), LINK, 1..=2, 2);
