@@ -9,7 +9,7 @@ use sinbrook_protocol::ledger::{
 };
 use sinbrook_protocol::wire::{LedgerMessage, Message};
 use sinbrook_protocol::{Amount, Signer, Time};
-use sinbrook_simulator::simulator::{FaultKind, Options, START_TIME, Simulation, build_invoice};
+use sinbrook_simulator::simulator::{CpuTimes, FaultKind, Options, START_TIME, Simulation, build_invoice};
 
 use crate::slow_clocks::step_clock;
 use crate::support::{DAY, DEBT, HOUR, LIMIT, MINUTE, QUEUED, SAVED, SECOND, SimulationExt, add_loop};
@@ -183,4 +183,23 @@ fn follower_aborts_a_restore_after_its_own_cut_off_or_beside_its_blocked_invoice
     assert!(!is_delayed_restore_committed(|simulation, [follower, sequencer]| {
         simulation.submit(Time::default(), follower, sequencer, build_invoice("near the limit", LIMIT));
     }));
+}
+
+#[test]
+fn nodes_of_a_busy_host_spread_the_cut_off_over_at_most_half_a_minute() {
+    for (firms_per_machine, is_spread) in [(1, false), (90, true)] {
+        let cpu_times = CpuTimes { turn: Duration::from_micros(100), ..CpuTimes::default() };
+        let options = Options { firms_per_machine, cores_per_machine: 1, cpu_times, ..Options::default() };
+        let mut simulation = Simulation::new(90, options);
+        (0..30).for_each(|index| add_loop(&mut simulation, &[3 * index, 3 * index + 1, 3 * index + 2]));
+        simulation.switch_clearing(true);
+        let cut_off = Time((START_TIME.0 / DAY.as_micros() as i64 + 1) * DAY.as_micros() as i64);
+        let [before, after_one_second, after_spread] = [cut_off.shift(-1), cut_off + SECOND, cut_off + 31 * SECOND]
+            .map(|time| {
+                simulation.run_until(time);
+                let pairs = (0..30).flat_map(|index| [[3 * index, 3 * index + 1], [3 * index + 1, 3 * index]]);
+                pairs.filter(|&pair| get_provisional_amount(&simulation, pair) > Amount::ZERO).count()
+            });
+        assert_eq!((before, after_one_second > 0, after_spread), (30, is_spread, 0));
+    }
 }
