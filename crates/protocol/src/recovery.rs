@@ -201,7 +201,7 @@ pub(crate) enum Item {
 }
 
 /// Consecutive confirmed entries.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LogPart {
     /// The head that they follow.
     pub start: Head,

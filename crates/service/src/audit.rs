@@ -70,6 +70,7 @@ impl Service {
         let result = change.await;
         if is_failure(&result) {
             write_record(&AuditRecord { failed: true, ..audit_record });
+            self.engine.wake_engine();
         }
         result
     }

@@ -21,8 +21,9 @@ use sinbrook_store::local_settings::LocalSettings;
 /// How long commits accumulate before the background task applies them.
 const CATCH_UP_DELAY: Duration = Duration::from_secs(1);
 
-/// The further delay while those commits have only a few lifts. Catching up costs several times the CPU time of a lift.
-const LIFT_CATCH_UP_DELAY: Duration = Duration::from_secs(30);
+/// The further delay while those commits have only a few lifts. Catching up costs several times the CPU time of a lift,
+/// and the engine ends the delay before a read would have much to apply.
+const LIFT_CATCH_UP_DELAY: Duration = Duration::from_mins(5);
 
 /// With more lifts than this within [`CATCH_UP_DELAY`] the node is in a clearing burst, and the background task waits.
 const BURST_LIFT_COUNT: u64 = 10;

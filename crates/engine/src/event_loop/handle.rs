@@ -61,8 +61,14 @@ impl EngineHandle {
     }
 
     /// Stores `record` no later than any change that is requested after this call, and before the next read returns.
+    /// It leaves the engine asleep until that call, or until [`Self::wake_engine`].
     pub fn write_ahead(&self, record: Record) {
-        self.send_command(|engine| engine.node.write_visible_record(record));
+        self.commands.send(Box::new(|engine| engine.node.write_visible_record(record))).ok();
+    }
+
+    /// Makes the engine take the records of [`Self::write_ahead`].
+    pub fn wake_engine(&self) {
+        self.send_command(|_| ());
     }
 
     /// Returns once the connected holders have the durable settings and outbox, or after [`DECISION_TIMEOUT`].

@@ -292,15 +292,16 @@ impl Node {
         self.effects.emit_when_durable(Effect::Send(id, Message::Recovery(message)));
     }
 
-    /// Sends `message` once the deferred writes are durable. Unless it `is_urgent`, they may wait for another transaction.
+    /// Sends `message` once the deferred writes are durable. Unless it `is_urgent`, they may wait for another transaction,
+    /// and the message for another frame.
     fn send_after_write(&mut self, now: Time, link: LinkId, message: RecoveryMessage, is_urgent: bool) {
         if is_urgent {
             self.effects.require_sync();
             return self.send_recovery_message(link, message);
         }
         let id = self.links[link.get_index()].replica.get_connection_id();
-        self.effects.emit_after_write(Effect::Send(id, Message::Recovery(message)));
-        self.schedule_shared_write(now);
+        let end = self.schedule_shared_write(now);
+        self.effects.emit_after_write(Effect::Defer(id, Message::Recovery(message), end));
     }
 
     /// Takes the agreement of versions on the connection of `link`.
@@ -366,7 +367,7 @@ impl Node {
             RecoveryMessage::DeferredStore { header, bytes, needs_answer } => {
                 match self.hold_segment(link, header, bytes)? {
                     answer if needs_answer => self.send_after_write(now, link, answer, false),
-                    _ => self.schedule_shared_write(now),
+                    _ => _ = self.schedule_shared_write(now),
                 }
             }
             RecoveryMessage::Fetch => self.send_held_segments(link)?,

@@ -4,6 +4,8 @@
 //! within a second, and new entries after [`RECENT_UPLOAD_DELAY`]. Snapshots replace those small segments, so the entries
 //! follow again after [`LOG_UPLOAD_DELAY`], in segments that remain.
 
+use std::cell::RefCell;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -29,6 +31,8 @@ const SEGMENT_BYTES: usize = 32 << 10;
 const MAX_STEP_ITEMS: usize = 512;
 /// More than a batch of the log protocol, so that a follower's part has a signed entry.
 const PART_ENTRY_COUNT: usize = 160;
+/// Bounds the parts that wait for a slower holder.
+const MAX_CACHED_PARTS: usize = 512;
 /// A new snapshot follows once the changes exceed the last one by this.
 const SNAPSHOT_SLACK_BYTES: usize = 64 << 10;
 /// The owner is told of changes that no holder has stored for this long.
@@ -63,6 +67,8 @@ pub(super) struct Changes {
     unwritten_links: Vec<LinkId>,
     recent_links: BTreeSet<LinkId>,
     recent_due_at: Option<Time>,
+    /// The parts that one holder has been sent and the others probably need, by link and start. It is empty between uploads.
+    cached_parts: RefCell<BTreeMap<(LinkId, u64), LogPart>>,
     grown_links: BTreeSet<LinkId>,
     logs_due_at: Option<Time>,
     /// Until then, a list of holders with vacancies waits for further partners.
@@ -212,6 +218,12 @@ impl Node {
             if self.list_holders().into_iter().any(|link| self.is_holder_current(link)) {
                 self.recovery.changes.unstored_since = None;
             }
+        }
+        let is_sending = |link| self.find_upload(link).is_some_and(|upload| !upload.keys.is_empty());
+        let is_sending = self.list_holders().into_iter().any(is_sending);
+        let cached_parts = self.recovery.changes.cached_parts.get_mut();
+        if !is_sending || cached_parts.len() > MAX_CACHED_PARTS {
+            cached_parts.clear();
         }
         let holders = if self.recovery.barriers.is_empty() { Vec::new() } else { self.list_holders() };
         let is_pending =
@@ -438,8 +450,11 @@ impl Node {
                     upload.grown_links.insert(link);
                     return self.read_item(holder, upload, ItemKey::Trustline(link));
                 }
-                let part =
-                    self.read_log_part(link, upload.recent_counts.get(&link).map_or(0, |count| *count).max(log_count))?;
+                let entry_count = upload.recent_counts.get(&link).map_or(0, |count| *count).max(log_count);
+                let part = match self.recovery.changes.cached_parts.borrow_mut().entry((link, entry_count)) {
+                    Entry::Occupied(cached) => cached.get().clone(),
+                    Entry::Vacant(slot) => slot.insert(self.read_log_part(link, entry_count)?).clone(),
+                };
                 upload.recent_counts.insert(link, part.start.entry_count + part.entries.len() as u64);
                 upload.keys.insert(ItemKey::RecentEntries(link));
                 Some(Item::Entries(self.get_peer_key(link), part))
