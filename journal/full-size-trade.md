@@ -22,7 +22,7 @@ sinbrook testnet run workload --directory network --hosts hosts.txt --host-index
 ```
 
 The set-up posts a day's 2 million invoices and clears them, which leaves provisional amounts on 51% of a sample of the trustlines. The clocks then go forward by about 85 minutes, so the cut-off
-comes after 300 s. Twelve groups of 2,000 firms are killed for up to 240 s, and up to 30% are off at once. The hub with 10,000 trustlines is killed at 480 s for 10 s.
+comes after 300 s. Twelve groups of 2,000 firms are killed for up to 240 s, and 12% are off on average and 23% at most. The hub with 10,000 trustlines is killed at 480 s for 10 s.
 
 ## Before: e935fa94
 
@@ -44,7 +44,7 @@ comes after 300 s. Twelve groups of 2,000 firms are killed for up to 240 s, and 
 | The hub is synced again after its restart | 50 s | |
 | The longest lock between two firms without a fault | 393 s | |
 
-- **The machines were busy, but not with messages.** 60% of the packets were refused dials ([13400](bugs/13400.md)). With every firm on, the nodes took 10% of the cores; with a quarter off, 38%.
+- **The machines were busy, but not with messages.** 60% of the packets were refused dials ([13400](bugs/13400.md)). With every firm on, the nodes took 10% of the cores; with 23% off, 38%.
 - The slow invoices were due when a group left or returned, at the cut-off, or at the restarted hub. At the cut-off all nodes write at once, and the median invoice took 1.3 to 2 s for 4 s.
 - The last machine was a slow one: it needed three times as long to start its nodes, and was 97% busy throughout. Its invoices had a p99 of 72 s, against 3.7 s on the median machine.
 - Levels were 29% of the messages, walks 18%, floods 14%, recovery records 10%, and entries and lifts 4%. 22% came in the first 40 s, when the switch to clearing planned all debts again.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures_util::TryStreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
+use sinbrook_client::api::Status;
 use sinbrook_formats::calendar::read_wall_clock;
 use sinbrook_protocol::ledger::MAX_HOP_COUNT;
 use sinbrook_protocol::node::Statistics;
@@ -56,6 +57,8 @@ struct NodeState {
     /// The start of the current rate window, and the messages sent and received until then.
     window_start: (Time, u64),
     initial_cpu_time: Duration,
+    /// What a warm-up has lifted.
+    initial_lifted_amount: Amount,
 }
 
 impl NodeState {
@@ -98,10 +101,11 @@ impl<'a> Monitor<'a> {
     /// Starts to count from the nodes' present counters.
     pub async fn new(network: &'a Network, earlier_message_count: u64) -> anyhow::Result<Self> {
         let create_state = async |node: &Node| {
-            let statistics = node.wait_until_started().await?.statistics;
+            let Status { statistics, lifted_amount: initial_lifted_amount, .. } = node.wait_until_started().await?;
             let process = node.process.borrow();
             let (start_count, initial_cpu_time) = (process.start_count, process.read_cpu_time());
-            let state = NodeState { statistics, start_count, initial_cpu_time, ..NodeState::default() };
+            let state =
+                NodeState { statistics, start_count, initial_cpu_time, initial_lifted_amount, ..NodeState::default() };
             Ok((node.firm, RefCell::new(state)))
         };
         let states = network.for_each_node(create_state).await?.into_iter().collect();
@@ -182,7 +186,8 @@ impl<'a> Monitor<'a> {
     pub fn sum_progress(&self) -> BTreeMap<Phase, f64> {
         let mut progress = BTreeMap::new();
         for state in self.states.values().map(RefCell::borrow) {
-            *progress.entry(Phase::Lifts).or_default() += state.lifted_amount.0 as f64;
+            *progress.entry(Phase::Lifts).or_default() +=
+                (state.lifted_amount - state.initial_lifted_amount).0.max(0) as f64;
             for (kind, &count) in &state.counters.sent_messages {
                 if let Some(phase) = Phase::from_message_kind(kind) {
                     *progress.entry(phase).or_default() += count as f64;
