@@ -19,7 +19,7 @@ pub struct Hold {
     /// From this time on, the walks' threshold halves in each `half_life`, so that large loops go first.
     pub descent_start: Time,
     pub half_life: Duration,
-    /// Whether no excess stops, and walks take a small amount that is a trustline's whole debt.
+    /// Whether walks take a small amount that is a trustline's whole debt.
     pub is_full: bool,
     /// Whether limits bind and credit is not urgent, so that walks take such whole debts too, and have a lower threshold.
     pub do_limits_bind: bool,
@@ -31,7 +31,7 @@ impl Hold {
     /// Returns the largest excess that stops at `now`.
     pub fn get_max_stopped_excess(&self, now: Time) -> Amount {
         let divisor = if self.is_urgent { URGENT_STOP_DIVISOR } else { 1 };
-        if now < self.end && !self.is_full { Amount(self.small_amount.0 / divisor) } else { Amount::ZERO }
+        if now < self.end { Amount(self.small_amount.0 / divisor) } else { Amount::ZERO }
     }
 
     /// Returns the levels by which a restore costs more at `now`.

@@ -369,6 +369,9 @@ impl BatchScheduler {
         } else {
             context.walk_interval_scale =
                 if context.planner.has_deferred_debt() { self.period.div_duration_f64(MAX_PERIOD) } else { 1.0 };
+            if batch.kind >= BatchKind::Full {
+                context.planner.finish_pulls();
+            }
             context.planner.start_batch(now);
             context.delay_walks(self.period / 4);
         }

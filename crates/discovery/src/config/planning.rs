@@ -56,6 +56,10 @@ pub const MAX_PULL_AGE: u16 = 32;
 pub const MAX_SMALL_PULL_AGE: u16 = 4;
 /// The most by which a neighbour can fall in one batch.
 pub const MAX_PEER_FALL: i64 = 20 * EDGE_GAIN;
+/// A fall that omits a push of this many times the largest stopped excess forces it in the next batch, not only in a full one.
+pub const MAX_OMITTED_PUSH_RATIO: i64 = 256;
+/// While deficits pull, a node has no target for this time after an admission. Only the plan of a deep graph takes longer.
+pub const LOCAL_PLANNING_TIME: Duration = Duration::from_secs(20);
 /// Excess that was pushed this often stays where it is. The limit falls in proportion to the step.
 pub const MAX_AGE: u16 = 32_768;
 /// In a small network, excess of this age is pushed with this pause.
@@ -82,5 +86,6 @@ pub const MAX_REACH_WAIT: Duration = Duration::from_secs(100);
 pub const START_DURATION: Duration = Duration::from_secs(10);
 /// A starting node moves no excess for this time after each link, unless all links are up.
 pub const LINK_UP_DELAY: Duration = Duration::from_millis(500);
-/// It adopts the level that its neighbours imply if one of them is this far above it.
+/// It adopts the level that its neighbours imply if one of them is this far above it. While deficits pull, only such a rise is
+/// announced unasked.
 pub const MIN_ADOPTED_GAP: i64 = 5 * EDGE_GAIN;

@@ -65,6 +65,11 @@ impl Announcements {
         }
     }
 
+    /// Forgets the requests of an earlier batch, to which every step after a fall would count as an answer.
+    pub fn clear_requests(&mut self) {
+        (self.request, self.peer_request, self.is_peer_blocked) = (0, 0, false);
+    }
+
     /// Records a message of a node at `level`, and returns the request that it carries.
     pub fn record_message(&mut self, level: i64, has_pushed: bool) -> Option<i64> {
         self.is_peer_blocked &= self.sent_level == level;

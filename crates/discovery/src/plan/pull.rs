@@ -2,11 +2,12 @@
 //!
 //! Excess finds a low deficit only once the whole network has risen. In steady trade, a node with a deficit instead falls
 //! and *pulls*: it asks a neighbour for a push, which moves the deficit there. A fall forces no other push, so the plan can
-//! miss a gain until the wait ends. `journal/pulls.md` has the gains, and why other plans have no pulls.
+//! miss a gain until the next full batch. Such a plan is also *local*: its excess sets no targets at first, and a node announces a
+//! small rise only with its next message. `journal/pulls.md` and `journal/local-planning.md` have the gains.
 
 use std::collections::BinaryHeap;
 
-use sinbrook_ledger::{Amount, LinkId};
+use sinbrook_ledger::{Amount, LinkId, Time};
 
 use super::Planner;
 use super::edge::{Edge, Pulls};
@@ -36,15 +37,34 @@ impl Planner {
         if self.is_small_network() { 0 } else { MAX_PEER_FALL }
     }
 
+    /// Returns whether the node neither sets nor follows targets at `now`. Each target raises most of a shallow graph.
+    pub(super) fn is_local(&self, now: Time) -> bool {
+        self.are_pulls_enabled() && now < self.local_end
+    }
+
     /// Lets the deficit of a new batch move. A small one that has stopped stays.
-    pub(super) fn start_pulls(&mut self) {
-        self.edges.iter_mut().flatten().for_each(|edge| edge.pulls = Pulls::default());
+    pub(super) fn start_pulls(&mut self, now: Time) {
+        self.local_end = now + LOCAL_PLANNING_TIME;
+        let (is_local, max_amount) =
+            (self.is_local(now), self.max_stopped_excess.0.saturating_mul(MAX_OMITTED_PUSH_RATIO));
+        for link in (0..self.edges.len() as u32).map(LinkId) {
+            let Some(edge) = &mut self.edges[link.get_index()] else { continue };
+            edge.pulls = Pulls::default();
+            if is_local {
+                edge.levels.clear_requests();
+                if edge.levels.announced_level < edge.levels.peer_level
+                    && edge.get_residual().is_some_and(|residual| residual.get_amount().0 > max_amount)
+                {
+                    self.update_edge(link, |edge| edge.levels.peer_level = edge.levels.announced_level);
+                }
+            }
+        }
         self.deficit_age = Some(self.deficit_age.map_or(0, |age| age.min(MAX_SMALL_PULL_AGE)));
         self.has_input |= self.has_movable_deficit();
     }
 
     /// Completes the falls of both ends of each link, which forces the pushes that pulls have omitted.
-    pub(super) fn finish_pulls(&mut self) {
+    pub fn finish_pulls(&mut self) {
         let level = self.level;
         for link in (0..self.edges.len() as u32).map(LinkId) {
             self.update_edge(link, |edge| {
@@ -123,7 +143,7 @@ impl Planner {
 mod tests {
     use std::time::Duration;
 
-    use sinbrook_ledger::{Debts, Time};
+    use sinbrook_ledger::Debts;
 
     use super::*;
     use crate::PlanMessage;
@@ -155,6 +175,30 @@ mod tests {
         assert_eq!(exchange_messages(&mut planner, PlanMessage { pull: Amount(300), ..message }), Amount(300));
         planner.set_hold(Amount::ZERO, 0);
         assert_eq!(exchange_messages(&mut planner, message), Amount(700));
+    }
+
+    #[test]
+    fn fall_forces_a_large_push_in_the_next_batch() {
+        for (max_stopped_excess, expected_push) in [(1, 1000), (4, 0)] {
+            let (mut planner, message) = (build_debtor(), PlanMessage { level: 50, ..PlanMessage::default() });
+            planner.set_hold(Amount(max_stopped_excess), 0);
+            assert_eq!(exchange_messages(&mut planner, message), Amount::ZERO);
+            planner.start_batch(Time::default());
+            assert_eq!(exchange_messages(&mut planner, message), Amount(expected_push));
+        }
+    }
+
+    #[test]
+    fn request_raises_the_node_only_after_the_local_part_of_a_batch() {
+        let (mut planner, start) = (build_debtor(), Time::default());
+        planner.handle_all_links_up();
+        planner.start_batch(start);
+        for (now, expected_level) in [(start, 100), (start + LOCAL_PLANNING_TIME, 150)] {
+            let message = PlanMessage { level: 200, request: Some(150), ..PlanMessage::default() };
+            planner.handle_message(now, LINK, message, Duration::ZERO);
+            planner.run_round(now);
+            assert_eq!(planner.get_level(), expected_level);
+        }
     }
 
     #[test]
