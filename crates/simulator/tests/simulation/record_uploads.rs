@@ -1,15 +1,17 @@
 //! What reaches the holders of a recovery record, and when they may discard it.
 
+use std::time::Duration;
+
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, MAX_NAMED_INVOICES};
 use sinbrook_protocol::recovery::{LOG_UPLOAD_DELAY, RecoveryMessage};
 use sinbrook_protocol::wire::{Frame, Message};
-use sinbrook_simulator::simulator::{CrashKind, Direction, FaultKind, Simulation, build_invoice};
+use sinbrook_simulator::simulator::{CrashKind, Direction, FaultKind, Options, Simulation, build_invoice};
 
 use crate::recovery::{
     CENT, CUSTOMER, HOLDERS, OWNER, THIEF, build_network, get_owner, list_holders, list_invoices, stop_firms,
 };
-use crate::support::{DAY, HOUR, MINUTE, QUEUED, SAVED, SECOND, SimulationExt};
+use crate::support::{DAY, HOUR, MINUTE, QUEUED, SAVED, SECOND, SimulationExt, add_loop};
 
 fn lose_disks(simulation: &mut Simulation, firms: &[u32]) {
     firms.iter().for_each(|&firm| simulation.start_fault(FaultKind::Crash(firm, CrashKind::EmptyDisk), SECOND));
@@ -66,6 +68,32 @@ fn entries_of_seconds_ago_return_if_both_ends_lose_their_disks() {
         lose_disks(&mut simulation, &[OWNER, CUSTOMER]);
         simulation.run_for(HOUR);
         assert_eq!(list_invoices(&simulation, CUSTOMER, OWNER), ["1", "2", "3"], "seed {seed}");
+    }
+}
+
+/// The uploads share the transactions and frames of lifts on a disk with a queue.
+#[test]
+fn lifts_of_three_seconds_ago_return_if_both_ends_of_a_busy_host_lose_their_disks() {
+    for seed in 0..6 {
+        let options = Options { seed, holder_count: 3, sync_interval: Duration::from_millis(2), ..Options::default() };
+        let mut simulation = Simulation::new(24, options);
+        for step in [1, 5, 7, 11] {
+            add_loop(&mut simulation, &Vec::from_iter((0..24).map(|index| index * step % 24)));
+        }
+        simulation.run_for(2 * LOG_UPLOAD_DELAY);
+        let count_entries = |simulation: &Simulation| {
+            get_entry_count(simulation, 1).min(simulation.get_view(1, OWNER).record.state.head.entry_count)
+        };
+        let expected_count = count_entries(&simulation) + 1 + seed % 2;
+        simulation.switch_clearing(true);
+        while count_entries(&simulation) < expected_count {
+            simulation.run_for(Duration::from_millis(10));
+        }
+        simulation.run_for(3 * SECOND);
+        lose_disks(&mut simulation, &[OWNER, 1]);
+        simulation.switch_clearing(false);
+        simulation.run_for(MINUTE);
+        assert!(count_entries(&simulation) >= expected_count, "seed {seed}");
     }
 }
 

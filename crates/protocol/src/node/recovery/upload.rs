@@ -172,6 +172,11 @@ impl Node {
         changes.unwritten_keys.extend(new_links.map(ItemKey::Trustline));
     }
 
+    /// Returns when the holders get the entries that they lack, if there are any of both.
+    pub(in crate::node) fn find_recent_upload_time(&self) -> Option<Time> {
+        self.recovery.changes.recent_due_at.filter(|_| !self.recovery.locator.holders.is_empty())
+    }
+
     /// Returns how long a change waits for later ones.
     pub(super) fn get_upload_delay(&self) -> Duration {
         (self.write_state.pacer.get_pause() * UPLOAD_PAUSE_FACTOR).min(UPLOAD_INTERVAL)
@@ -247,6 +252,8 @@ impl Node {
             (changes.last_due_at, changes.is_locator_current) = (Some(now), false);
         }
         let keys = if has_keys || has_logs { std::mem::take(&mut changes.keys) } else { BTreeSet::new() };
+        // A sequencer writes the confirmation of its entries only later.
+        changes.recent_links.extend(self.write_state.dirty_links.iter().filter(|_| has_recent));
         let recent_links = if has_recent { std::mem::take(&mut changes.recent_links) } else { BTreeSet::new() };
         let grown_links = if has_logs { std::mem::take(&mut changes.grown_links) } else { BTreeSet::new() };
         for holder in holders {
