@@ -16,6 +16,26 @@ A script shows one side of such a choice, and its control seldom shows the other
 
 ## What the fixes cost in speed
 
-Not known yet. One comparison of 3634e900 and b326efc9 ran `hubs` with 2,000 processes, a backlog and 20 s of live invoices, three times each. It was badly designed: its timeout of 20 s
-ended four of the six runs below 3% cleared, on both commits, and the machine's host was busy. It shows only that an ordinary node has about 3.5 MB of private memory instead of 3.3,
-and that the one comparable run stored 9% more. Invoice p99 was 144 to 795 ms against 25 to 29 ms, under more load and more waiting for the host; that needs a clean measurement.
+They made clearing 46% slower. `hubs --firms 2000 --backlog-per-firm 10 --seed 77` with `--target-percent 99`, three runs each, alternately, on 32 quiet cores:
+
+| | 3634e900 | e935fa94 |
+|---|---|---|
+| To 90% (s) | 5.9, 7.1, 8.2 | 10.9, 10.4, 9.5 |
+| To 99% (s) | 9.4, 11.2, 12.6 | 15.5, 15.9, 15.1 |
+| CPU time | | +19% |
+| `recovery` messages per trustline | 0.8 | 3.6 |
+| Invoice p99 among 500 processes, 40 a second, without a backlog (ms) | 5.8, 7.6, 7.5 | 8.3, 17.8, 26.4 |
+
+The cause was the fix of [11401](bugs/11401.md), whose cost had been measured for invoices only. Every node with lifts uploaded to three holders every 2 s, and each upload was four
+SQLite transactions that nothing paced. The commits doubled, each also emptied the lift log into the database, and the longer queue of the disk lengthened every pause of the lifts.
+[Uploads now share the lifts' transactions](recent-entries.md#sharing-transactions), with the same window of three seconds. On another VM:
+
+| | 3634e900 | 117a993a |
+|---|---|---|
+| To 90% (s) | 5.6, 5.3, 5.1 | 6.0, 5.2, 5.5 |
+| To 99% (s) | 9.2, 8.8, 8.9 | 9.8, 8.8, 8.8 |
+| CPU time (s) | 155, 150, 147 | 183, 156, 161 |
+| Commits, in thousands | 193, 201, 190 | 208, 199, 196 |
+| `recovery` messages per trustline | 0.8 | 2.4 |
+
+A first comparison had mixed a backlog with live invoices and a timeout of 20 s, which ended four of six runs below 3% cleared, and showed nothing.

@@ -28,7 +28,27 @@ That is the worst case. The control has no holders, as release 0.5.0 had none to
 | Median latency of an invoice (ms) | 12.2, 5.0, 16.5 | 5.1, 11.4, 11.9 |
 
 So a holder pays up to one transaction, 0.6 ms and 385 bytes for each owner every 2 s, and up to 64 KiB plus a snapshot's size for each owner until the next snapshot.
-The latencies show only the machine's noise. The effect on the time that a large network needs to clear was not measured.
+The latencies show only the machine's noise. But a backlog [took 46% longer](fix-regressions.md#what-the-fixes-cost-in-speed).
+
+## Sharing transactions
+One run each of `hubs --firms 400 --backlog-per-firm 10 --seed 77` on six busy cores, where only the counts compare. Each row adds to the one above.
+
+| Change | Commits | `recovery` messages per trustline |
+|---|---|---|
+| None | 42,500 | 8.0 |
+| The stamp and the segment go to the lift log, and on a busy node wait up to 0.5 s for a transaction that is due anyway | 33,300 | 6.6 |
+| `DeferredStore`: recent entries get no answer, and their message waits for a frame until the same time | 36,000 | 3.4 |
+
+The first version let the holder decide what may wait. It cannot tell a round of entries from the owner's decision, whose request waits for the answer, so the owner now says so.
+A holder has the entries after 2.5 s and one sync, and writes them within another 0.5 s. A holder of release 0.5.0 still gets `Store`.
+
+At a hub with 6,000 trustlines, uploads were 9% of the engine's time, and reading the entries 7%. It now reads each part once for all holders.
+
+| Rejected | Why |
+|---|---|
+| Upload only documents within seconds | A lost edge splits a lift, which costs money too |
+| One holder in each round, or only one end of each trustline | It saves two thirds or half of the remaining messages, but a third lost or absent disk would widen the window |
+| Reserve the stamp in the entries' own transaction | Every kill within 2 s of an entry would look like a holder that is behind, and start a download |
 
 ## Wrong guess
 A confirmation opened the gate while the entries of the only answering holder still waited for the others, so a new entry could pass them. The gate now waits for that download.
