@@ -1,6 +1,6 @@
 # 11113: Legal exports abort a hosted firm
 
-- **Status:** reduced. Several such exports at once (11425) are not measured.
+- **Status:** fixed: its script passed once, with all five exports, at 60c57ffd. Several such exports at once (11425) are not measured.
 - **Found by:** a tester, which is a model.
 - **Symptom:** The third export of 200,000 rows and 30 MiB ends the process with a failed allocation. It restarts and continues.
 - **Cause:** A plan took 4.2 KB for each row, of which the index of numbers had 1.3 KB. And `RLIMIT_DATA` counts what glibc keeps free in the

@@ -8,3 +8,4 @@
 - **Options that only move it:** The lower limit could wait for the restore, which leaves the old limit open to new invoices for a week, and ends with the same debt. The commit could go to `over_limit`, which shows a balance of zero for the same debt, and keeps it from being cleared. A margin before the cut-off fails for any longer outage.
 - **Prevention:** `corrections = false`, or `finalize` before a restore is reserved.
 - **Test:** `reserved_restore_stays_provisional_past_its_cut_off_and_changes_no_net_position` passes. `restore_that_is_reserved_before_its_cut_off_stays_within_a_lowered_limit` has the same history, and is expected to fail, as is `checks/finds/lifts/restore_commits_after_the_cut_off.py`.
+- **Second reader:** A tester, which is a model, accepts the proof: refusing the commit would split a reachable firm, and `over_limit` would only change how the debt is shown.

@@ -1,6 +1,6 @@
 # 12220: Two replaced holders complete a recovery
 
-- **Status:** fixed for a node that knows of its loss.
+- **Status:** narrowed. [13802](13802.md), [13803](13803.md) and an old copy remain.
 - **Found by:** a tester, which is a model.
 - **Symptom:** A firm without an open port recovers from a replaced holder. It ends `running`, and saves a withdrawn invoice.
 - **Cause:** `choose_holders` replaces a majority while that is away, so quorums of the old and the new list share no holder.

@@ -1,4 +1,3 @@
-# Expected failure: bug 11113
 # Not in CI: it takes minutes or gigabytes
 """A hosted firm with the default 1,024 MB imports complete exports of 200,000 rows and 30 MiB, one at a time. Its process aborts for lack of
 memory within five of them, although each is within the documented limits (I12)."""

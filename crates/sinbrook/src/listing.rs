@@ -18,7 +18,7 @@ pub struct ListArguments {
     #[arg(long, default_value_t = 100)]
     limit: usize,
     /// Continue after an earlier page
-    #[arg(long)]
+    #[arg(long, allow_hyphen_values = true)]
     cursor: Option<String>,
     /// Print the API's JSON
     #[arg(long)]

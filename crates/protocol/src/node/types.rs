@@ -86,6 +86,8 @@ pub struct TrustlineView<'a> {
     pub peer_signing_key: PublicKey,
     /// The owner has blocked that key.
     pub is_blocked: bool,
+    /// The peer has reported on this connection that it has blocked this node's key.
+    pub is_blocked_by_peer: bool,
     /// There is a connection.
     pub is_connected: bool,
     /// The current connection has compared the logs and found them equal.

@@ -111,7 +111,7 @@ impl Service {
     /// Fails if a token or a name that the node does not know may be in the record that it waits for.
     async fn check_recovered_logins(&self) -> Result<(), ServiceError> {
         let message = "the node has lost data, and knows its earlier logins only once a partner has returned its record; \
-                       until then only the recovery phrase and the tokens in config.toml work";
+                       until then only the tokens in config.toml work";
         match self.is_awaiting_record().await {
             true => Err(ServiceError::new(ErrorCode::CatchingUp, message)),
             false => Ok(()),
@@ -129,10 +129,10 @@ impl Service {
                 && !iter_views().any(|view| view.has_caught_up)
                 && node.get_link_count() > 0
                 && (statuses.any(|status| status.cause == Some(DisconnectionCause::KeyRefused))
-                    || !iter_views().any(|view| view.is_connected))
+                    || !iter_views().any(|view| view.is_connected && !view.is_blocked_by_peer))
         };
         let message = "the node was restored, and no partner has accepted the key of this recovery phrase; its operator \
-                       can make a link with `sinbrook login reset`";
+                       can make a link with `sinbrook login add` or `sinbrook login reset`";
         match self.engine.read_uncommitted(is_refused).await {
             true => Err(ServiceError::new(ErrorCode::Unauthorized, message)),
             false => Ok(()),

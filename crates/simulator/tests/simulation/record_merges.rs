@@ -458,6 +458,39 @@ fn late_holder_grants_no_access_after_a_confirmed_restore() {
     }
 }
 
+#[test]
+fn late_holder_deletes_a_channel_that_the_lost_run_has_replaced() {
+    let keys = ["notification_channels/webhook", "notification_channels/email"];
+    let mut simulation = build_network(0);
+    let now = simulation.get_time();
+    write_settings(&mut simulation, now, &[(keys[0], "old"), (keys[1], "same")]);
+    let backup = simulation.take_backup(OWNER);
+    assert_eq!(simulation.post_document(OWNER, CUSTOMER, build_invoice("proof of the loss", CENT)), SAVED);
+    let now = simulation.get_time();
+    write_settings(&mut simulation, now, &[(keys[0], "new"), (keys[1], "same")]);
+    stop_firms(&mut simulation, &HOLDERS, HOUR);
+    crash_owner(&mut simulation, CrashKind::OldDisk(backup));
+    simulation.run_for(10 * MINUTE);
+    simulation.confirm_restore(OWNER);
+    simulation.run_for(DAY);
+    assert_eq!(read_settings(&simulation, keys), ["", "same"]);
+}
+
+/// The disk may have the later conversion, if the firm has returned to release 0.4.0 in between.
+#[test]
+fn converted_settings_of_the_record_change_only_account_codes() {
+    let keys = ["write_offs/added", "write_offs/changed", "unassigned_credits/row"];
+    let mut simulation = build_network(0);
+    let backup = simulation.take_backup(OWNER);
+    write_settings(&mut simulation, CONVERTED_STAMP, &[(keys[1], "record")]);
+    write_settings(&mut simulation, Time(0), &[(keys[2], "record")]);
+    stop_firms(&mut simulation, &HOLDERS, HOUR);
+    crash_owner(&mut simulation, CrashKind::OldDisk(backup));
+    write_settings(&mut simulation, CONVERTED_STAMP, &[(keys[0], "own"), (keys[1], "own")]);
+    simulation.run_for(DAY);
+    assert_eq!(read_settings(&simulation, keys), ["own", "own", "record"]);
+}
+
 /// The old disk converts an earlier state of release 0.4.0 than the lost run has. Its holders answer after that.
 #[test]
 fn converted_settings_of_the_record_replace_those_of_an_old_disk() {

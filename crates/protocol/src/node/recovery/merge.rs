@@ -39,8 +39,9 @@ const UNTRUSTED_ALLOW_LIST: [&str; 9] = [
 /// The sections in which such a record may set a value, but delete none.
 const RESTRICTION_SECTIONS: [&str; 2] = [UNKEYED_BLOCK_SECTION, "contacts/write_offs"];
 
-/// The section with the driver's settings, of which release 0.4.0 has kept no stamps and no deletions.
-const CONVERTED_SECTION: &str = "contacts";
+/// Release 0.4.0 has kept no stamps and no deletions, so nothing orders two conversions of its settings. The record prevails
+/// only in this section, where a missing value makes an import ask.
+const CONVERTED_SECTION: &str = "contacts/account_codes";
 const CHANNEL_SECTION: &str = "contacts/notification_channels";
 const LOGIN_SECTION: &str = "contacts/logins";
 /// The roles in [`LOGIN_SECTION`]. Each includes those before it.
@@ -85,15 +86,20 @@ impl Node {
     pub(super) fn merge_setting(&mut self, mut record: Record) {
         let own = self.find_record(&record.key);
         let has_section = |section| record.key.starts_with(&format_setting_key(section, ""));
-        let grants_access = (has_section(CHANNEL_SECTION) && record.value.is_some())
+        let (is_channel, is_converted) = (has_section(CHANNEL_SECTION), has_section(CONVERTED_SECTION));
+        let grants_access = (is_channel && record.value.is_some())
             || (has_section(LOGIN_SECTION)
                 && own.as_ref().and_then(find_role_index).is_some_and(|own| find_role_index(&record) > Some(own)));
         // The owner has confirmed the restore without it, and the lost run may have undone it since.
         if grants_access && Some(record.stamp) < self.recovery.confirmed_at {
-            return;
+            if !is_channel || own.as_ref().is_none_or(|own| own.value == record.value) {
+                return;
+            }
+            // The lost run has replaced this channel, so its former recipient gets nothing either.
+            record.value = None;
         }
         // Two conversions of an earlier release can give one stamp to two values. The lost run has followed this disk.
-        if own.is_some_and(|own| own.stamp == record.stamp && own.value != record.value) {
+        if is_converted && own.is_some_and(|own| own.stamp == record.stamp && own.value != record.value) {
             record.stamp = record.stamp.shift(1);
         }
         self.effects.write(Write::MergeRecord(record.into()));
@@ -106,7 +112,7 @@ impl Node {
         for Record { key, stamp, .. } in
             self.effects.archive.read_records(&prefix, &get_prefix_end(&prefix), usize::MAX)
         {
-            if stamp <= max_stamp && !record.converted_stamps.contains_key(&key) {
+            if (Time(1)..=max_stamp).contains(&stamp) && !record.converted_stamps.contains_key(&key) {
                 let deletion = Record { key, stamp: CONVERTED_STAMP.shift(1), value: None };
                 self.effects.write(Write::MergeRecord(deletion.into()));
             }

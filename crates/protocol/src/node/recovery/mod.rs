@@ -142,9 +142,9 @@ pub(super) struct Recovery {
     changes: Changes,
     /// The documents of earlier runs wait for half of the holders.
     is_outbox_waiting: bool,
-    /// They also wait for half of each of these lists, which were replaced meanwhile.
-    former_holders: Vec<Vec<PublicKey>>,
-    /// When the last of those lists was replaced. They know of no later document.
+    /// They also wait for half of each of these lists, which were replaced meanwhile. A list knows of no document after its time.
+    former_holders: Vec<(Vec<PublicKey>, Time)>,
+    /// When those lists last changed.
     former_holders_until: Time,
     /// The refusals that too few holders have, by the key of their setting.
     unlisted_refusals: BTreeMap<String, UnlistedRefusal>,

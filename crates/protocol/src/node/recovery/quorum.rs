@@ -12,6 +12,8 @@ use crate::{LinkId, PublicKey, Time, wire};
 
 /// The section and the key of the setting with the replaced lists of holders that may know of an ending.
 const FORMER_HOLDERS: (&str, &str) = ("former_holders", "awaited");
+/// The key of the setting with the time of each of those lists. A list knows nothing of a later document.
+const LIST_TIMES_KEY: &str = "times";
 
 impl Node {
     /// Takes the owner's word that the documents of earlier runs still apply, so that they no longer wait for the holders.
@@ -29,25 +31,33 @@ impl Node {
 
     /// Returns whether a former holder may know of the ending of an unconfirmed document.
     fn has_former_documents(&self) -> bool {
-        let Recovery { is_outbox_waiting, former_holders_until, .. } = &*self.recovery;
-        *is_outbox_waiting && self.links.iter().any(|link| link.replica.has_unconfirmed_document(*former_holders_until))
+        let Recovery { is_outbox_waiting, former_holders, former_holders_until, .. } = &*self.recovery;
+        let until = former_holders.iter().map(|(_, time)| *time).max().unwrap_or(*former_holders_until);
+        *is_outbox_waiting && self.links.iter().any(|link| link.replica.has_unconfirmed_document(until))
     }
 
     /// Reads the former holders from the disk or from a merged record, and makes the documents of earlier runs wait for them.
     pub(super) fn load_former_holders(&mut self) {
         let key = format_setting_key(FORMER_HOLDERS.0, FORMER_HOLDERS.1);
-        self.recovery.former_holders = self.find_value(&key).unwrap_or_default();
-        self.recovery.former_holders_until = self.find_record(&key).map(|record| record.stamp).unwrap_or_default();
+        let lists: Vec<Vec<PublicKey>> = self.find_value(&key).unwrap_or_default();
+        let stamp = self.find_record(&key).map(|record| record.stamp).unwrap_or_default();
+        let times = self.find_value::<Vec<Time>>(&format_setting_key(FORMER_HOLDERS.0, LIST_TIMES_KEY));
+        // Release 0.5.0 has stored no times.
+        let times = times.filter(|times| times.len() == lists.len()).unwrap_or_else(|| vec![stamp; lists.len()]);
+        self.recovery.former_holders = Vec::from_iter(lists.into_iter().zip(times));
+        self.recovery.former_holders_until = stamp;
         if self.recovery.is_outbox_waiting || !self.recovery.former_holders.is_empty() {
             self.recovery.is_outbox_waiting = false;
             self.set_outbox_waiting(true);
         }
     }
 
-    fn store_former_holders(&mut self, now: Time, lists: Vec<Vec<PublicKey>>) {
+    fn store_former_holders(&mut self, now: Time, lists: Vec<(Vec<PublicKey>, Time)>) {
         if self.recovery.former_holders != lists {
-            let value = (!lists.is_empty()).then(|| wire::encode(&lists));
-            self.write_setting(now, FORMER_HOLDERS.0, FORMER_HOLDERS.1, value);
+            let (keys, times): (Vec<_>, Vec<_>) = lists.iter().cloned().unzip();
+            for (key, value) in [(FORMER_HOLDERS.1, wire::encode(&keys)), (LIST_TIMES_KEY, wire::encode(&times))] {
+                self.write_setting(now, FORMER_HOLDERS.0, key, (!lists.is_empty()).then_some(value));
+            }
             self.recovery.former_holders = lists;
             self.recovery.former_holders_until =
                 now.shift(self.wall_clock_offset).max(self.recovery.former_holders_until);
@@ -120,11 +130,12 @@ impl Node {
 
     fn add_former_holders(&mut self, now: Time, holder_keys: Vec<PublicKey>) {
         let own_key = self.effects.signer.get_public_key();
-        let mut lists = Vec::new();
-        for keys in self.recovery.former_holders.iter().chain((!self.has_quorum(&holder_keys)).then_some(&holder_keys))
-        {
+        let time = now.shift(self.wall_clock_offset).max(self.recovery.former_holders_until);
+        let new_list = (!self.has_quorum(&holder_keys)).then_some((holder_keys, time));
+        let mut lists: Vec<(Vec<PublicKey>, Time)> = Vec::new();
+        for (keys, time) in self.recovery.former_holders.iter().chain(&new_list) {
             let keys = Vec::from_iter(keys.iter().map(|&key| if self.is_incomplete(key) { own_key } else { key }));
-            lists.extend((!lists.contains(&keys)).then_some(keys));
+            lists.extend(lists.iter().all(|(other, _)| *other != keys).then_some((keys, *time)));
         }
         self.store_former_holders(now, lists);
     }
@@ -135,9 +146,8 @@ impl Node {
             self.retain_possible_holders(now);
             self.retain_incomplete_holders(now);
         }
-        if self.recovery.former_holders.iter().all(|keys| self.has_quorum(keys)) {
-            self.store_former_holders(now, Vec::new());
-        }
+        let awaited_lists = self.recovery.former_holders.iter().filter(|(keys, _)| !self.has_quorum(keys));
+        self.store_former_holders(now, awaited_lists.cloned().collect());
         let awaits_former_holders = !self.recovery.former_holders.is_empty() && self.has_former_documents();
         if self.has_quorum(&self.get_holder_keys()) && !awaits_former_holders {
             self.set_outbox_waiting(false);
