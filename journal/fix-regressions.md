@@ -38,4 +38,19 @@ SQLite transactions that nothing paced. The commits doubled, each also emptied t
 | Commits, in thousands | 193, 201, 190 | 208, 199, 196 |
 | `recovery` messages per trustline | 0.8 | 2.4 |
 
+The same with fresh seeds at 7f943613, which also has other changes of the planner and the walks:
+
+| | 3634e900 | 7f943613 |
+|---|---|---|
+| Seed 81: to 90% (s) | 6.5, 5.1, 5.4 | 5.7, 5.6, 6.1 |
+| To 99% (s) | 9.6, 8.4, 8.7 | 10.0, 8.8, 10.1 |
+| CPU time (s) | 167, 142, 148 | 180, 158, 169 |
+| Invoice p99 among 500 processes with books, 40 a second (ms) | 5.8, 5.4, 5.0 | 5.7, 5.4, 4.7 |
+| The commits of those 480 invoices and their few lifts | 4,537, 4,465, 4,600 | 8,949, 9,061, 7,872 |
+| `hub_benchmark` with 10,000 trustlines and 150 invoices a second: lifts a second | 1,581, 1,416, 1,513 | 1,415, 1,346, 1,305 |
+| Its invoice p99 (ms) | 51, 55, 49 | 51, 44, 49 |
+
+So the window of three seconds still costs up to about a tenth of the CPU time and of a hub's lifts. On an idle network nothing shares a transaction, and each invoice costs up to eight more
+small commits: the stamp and three holders, at each end.
+
 A first comparison had mixed a backlog with live invoices and a timeout of 20 s, which ended four of six runs below 3% cleared, and showed nothing.

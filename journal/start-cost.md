@@ -39,7 +39,7 @@ requests a second and the cores 65% busy. So 28 s of this work could take 15 s i
 | The audit record does not wake the engine | That turn came before the engine's priority was raised |
 | The books wait 5 minutes instead of 30 s after a few lifts | A catch-up takes a thread, two databases and several syncs, and a partner's segment started one too. 256 entries still end the wait |
 | One turn serves 64 timers of the cut-off, and a node on a host with over 8 waiting threads for each core first waits up to 30 s | At 00:00 UTC, invoices among 40,000 processes had a median of 1.3 to 2.0 s for 5 s |
-| Deferred records join the transaction of the next upload | One commit less for each burst of entries |
+| Deferred records join the transaction of the next upload | They had a commit of their own one second before it. The gain was not counted |
 
 They were not timed one by one. With the first four and the shared uploads, `hubs --amounts-by-size --firms 2000 --backlog-per-firm 8 --live-rate 150 --live-seconds 8 --seed 79`, run with
 `--books --equal-priorities`, had a p99 of 28 ms in one quiet run, against 90 and 158 ms in two of e935fa94. The median rose from 7 to 10 ms, and that run cleared 99.7% against 98.5 and 98.0.
