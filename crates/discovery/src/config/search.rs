@@ -21,7 +21,8 @@ pub const OUTAGE_INTERVAL: Duration = Duration::from_secs(10);
 pub const WALK_INTERVAL_HOPS: u32 = 8000;
 pub const MIN_WALK_INTERVAL_HOPS: u32 = 64;
 pub const MAX_WALK_INTERVAL: Duration = Duration::from_secs(120);
-/// The first delay is a random fraction of that time to this power, so many walks start as soon as the plan is ready.
+/// The first delay is a random fraction of that time to this power, so many walks start as soon as the plan is ready. In steady
+/// trade the power is 1, which halves the messages of walks (`journal/walk-population.md`).
 pub const FIRST_WALK_EXPONENT: f64 = 1.75;
 /// A walk is contended if older walks leave it this much less than the bottleneck of its path, in which an edge counts
 /// as one magnitude wider for each such number of hops since.
