@@ -31,13 +31,32 @@ pub struct Returns {
     /// The number of those returns, and by how much this end has risen between the first and the last.
     distant_return_count: u16,
     common_rise: i64,
-    /// A *series* of returns restores the same plan each time. These are that plan, the times of the first and the last
-    /// return, their number, and this end's levels at those times.
+    /// The returns at any levels, and the last of them that have all restored the same plan, which is `outflow`.
+    all: Series,
+    same_plan: Series,
     outflow: Amount,
-    started_at: Time,
-    returned_at: Time,
-    return_count: u16,
-    levels: (i64, i64),
+}
+
+/// Returns without a long pause between them.
+#[derive(Clone, Copy, Debug, Default)]
+struct Series {
+    count: u16,
+    /// The time and this end's level at the first and at the last return.
+    first: (Time, i64),
+    last: (Time, i64),
+}
+
+impl Series {
+    fn add_return(&mut self, now: Time, level: i64) {
+        if now - self.last.0 > RETURN_MEMORY {
+            (self.count, self.first) = (0, (now, level));
+        }
+        (self.count, self.last) = (self.count.saturating_add(1), (now, level));
+    }
+
+    fn has_reached_limit(&self, max_rise: i64) -> bool {
+        self.count >= MAX_RETURN_COUNT && self.last.1 - self.first.1 >= max_rise
+    }
 }
 
 impl Returns {
@@ -47,14 +66,13 @@ impl Returns {
         let LevelSample { level, peer_level, is_clamped, outflow } = sample;
         // The node adopts the level of a distant peer in the end, which can be that of an honest group.
         if sent_level.is_some() && peer_level - level <= max_gap {
+            self.all.add_return(now, level);
             // Crossing messages change the plan only for a moment.
-            let has_plan_changed = outflow != self.outflow && level - self.levels.1 > MAX_CROSSING_RISE;
-            if has_plan_changed || now - self.returned_at > RETURN_MEMORY {
-                (self.outflow, self.started_at, self.return_count, self.levels.0) = (outflow, now, 0, level);
+            if outflow != self.outflow && level - self.same_plan.last.1 > MAX_CROSSING_RISE {
+                (self.outflow, self.same_plan) = (outflow, Series::default());
             }
             if outflow == self.outflow {
-                (self.returned_at, self.return_count, self.levels.1) =
-                    (now, self.return_count.saturating_add(1), level);
+                self.same_plan.add_return(now, level);
             }
         }
         if peer_level != self.peer_level {
@@ -76,13 +94,14 @@ impl Returns {
     }
 
     /// Returns whether no honest peer would have made these returns to a node with `step`. Slow links anywhere on a loop widen
-    /// the gaps of its edges, so a moderate rise counts only once it has lasted for `max_planning_time`.
-    pub fn has_reached_limit(&self, step: i64, max_planning_time: Duration) -> bool {
-        let is_late = self.returned_at - self.started_at > max_planning_time;
-        let max_rise = step * if is_late { MAX_RETURN_RISE } else { MAX_SLOW_RETURN_RISE };
+    /// the gaps of its edges, so a moderate rise counts only once it has lasted for `max_planning_time`. Where the
+    /// rising region `is_dense`, the plan has other paths, and a lower rise with any plans suffices.
+    pub fn has_reached_limit(&self, step: i64, max_planning_time: Duration, is_dense: impl Fn() -> bool) -> bool {
+        let is_late = self.same_plan.last.0 - self.same_plan.first.0 > max_planning_time;
         self.low_return_count >= MAX_LOW_RETURN_COUNT
             || (self.distant_return_count >= MAX_DISTANT_RETURN_COUNT && self.common_rise > MAX_COMMON_RISE)
-            || (self.return_count >= MAX_RETURN_COUNT && self.levels.1 - self.levels.0 >= max_rise)
+            || self.same_plan.has_reached_limit(step * if is_late { MAX_RETURN_RISE } else { MAX_SLOW_RETURN_RISE })
+            || (self.all.has_reached_limit(step * MAX_DENSE_RETURN_RISE) && is_dense())
     }
 }
 
@@ -103,7 +122,7 @@ mod tests {
                 Some(level),
                 MAX_GAP,
             );
-            returns.has_reached_limit(MAX_STEP, MAX_PLANNING_DELAY)
+            returns.has_reached_limit(MAX_STEP, MAX_PLANNING_DELAY, || false)
         })
     }
 

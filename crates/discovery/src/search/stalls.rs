@@ -24,7 +24,7 @@ pub(super) struct Stalls {
     check_at: Option<Time>,
     /// The start of the current series of batches, `Planning` floods and signs of slow loops, and the last of them.
     planning_times: (Time, Time),
-    /// The last time at which the node's start or a document has added debt to its links.
+    /// The last time at which the node's first link or a document has added debt to its links.
     debt_added_at: Time,
     /// The last sign of a slow loop: a renewal, or an old walk on a stalled link. A claim or a lift that holds the whole plan of one
     /// edge is a dead end for the others.
@@ -65,7 +65,7 @@ impl Stalls {
             *start = context.now;
         }
         *last_time = time;
-        if context.planner.is_starting(context.now) {
+        if self.debt_added_at == Time::default() && context.planner.is_starting(context.now) {
             self.debt_added_at = context.now;
         }
         let backlog_delay = if has_had_batch(context) { Duration::ZERO } else { MAX_BACKLOG_PLANNING_DELAY };
