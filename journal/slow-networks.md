@@ -39,4 +39,5 @@ These are the largest rises of a series of returns in honest rings whose bottlen
 | The same plan in each return, alone | 4 of 16 runs still excluded a link |
 | A limit that grows with the node's own round trips | None on equal links. With random round trips up to 600 ms, the nodes with fast links excluded in 6 of 16 runs |
 | A limit on the speed of the rise | No difference: honest series rose by 46 to 267 levels a second for each unit of the step, and those of liars by 13 to 4,700 |
-| **9,000 for each unit of the step, or 3,000 after the planning time or without a `Planning` flood** | Chosen |
+| **9,000 for each unit of the step, or 3,000 after the planning time or without a `Planning` flood** | Chosen, but with three liars among 300 firms 4 of 60 runs missed P5, where at most 1 had |
+| **The same, and the old rule at a node with five neighbours that have risen too** | Chosen. The plan has other paths there. Such a node on a slow loop of dozens of hops can still exclude an honest link |

@@ -100,3 +100,23 @@ aborts in its report, and no aborted or refused reservation before that switch.
 - **The switch** takes two frames per trustline; its third message rides on the plan's. If one end waited for the other's, about 0.4 frames would be saved by estimate, for one more paced hop at the start.
 - **The silence** that follows 99% after minutes was not examined.
 - **Disk:** a hop with no other to share them takes four syncs, so the 57,000 hops to 90% take 11 s at 20,000 syncs a second. More walks share more syncs but need more hops, and the time stays the same.
+
+## Steady trade
+
+The rules for idle hosts buy seconds with messages. While small amounts wait, a batch comes every four minutes, and its seconds do not matter. Most of its
+first walks started within one second, crowded each other, and ran over a plan that was still changing.
+
+Single simulated runs of three hours of `tiers` with 1,000 firms, a third of them off. Messages are probes, reports, releases, backtracks and claims per trustline.
+
+| While small amounts wait | Messages | Day score |
+|---|---|---|
+| Before | 88 | 63.7 |
+| First walks are spread evenly over their interval | 46 | 63.6 |
+| The margins of a busy host | 57 | 63.9 |
+| Walks wait 400 hops instead of 48 | 70 | 63.9 |
+| An interval four times as long; no unsolicited backtracks; no unsolicited reports; answers every 200 hops | 84; 87; 83; 92 | 63.1; 63.2; 62.8; 63.8 |
+| **The first two** | **41** | 64.8 |
+| Those and the wait; also no unsolicited reports | 41; 40 | 63.8; 63.8 |
+
+A day of 12 hours with office hours, which was not used for tuning, went from 348 to 188 messages, with a score of 88.1 and 88.2. That is 10.3 and 6.0 for each message of a lift.
+Backlogs are unchanged, because their time to 90% [depends on the early walks](search-rules.md#what-each-rule-gains).

@@ -16,6 +16,7 @@ use crate::support::{DEBT, SAVED, SECOND, SimulationExt};
 #[derive(Clone, Copy, Debug)]
 enum Cause {
     CorrectionsOff,
+    Closure,
     /// An earlier lift has cancelled debt in the other direction.
     OppositeLift,
 }
@@ -26,6 +27,7 @@ fn build_ring(seed: u64, link_delay: Duration, cause: Cause) -> Simulation {
     let mut simulation = build_network(seed, link_delay, &[&list_edges(), &opposite_loop[1..]].concat());
     match cause {
         Cause::CorrectionsOff => switch_corrections_off(&mut simulation, SHORTCUT.0, SHORTCUT.1),
+        Cause::Closure => unreachable!("a closed trustline takes no invoice"),
         Cause::OppositeLift => post_invoices(&mut simulation, &opposite_loop),
     }
     simulation.run_for(REST_TIMEOUT);
@@ -80,20 +82,28 @@ fn outages_that_never_end_delay_a_loop_without_corrections_by_at_most_150_second
 fn short_loop_that_cannot_be_restored_waits_for_the_plan_of_a_slow_one() {
     use RoundTrips::*;
     let shapes = [(8, First(2, 200)), (8, First(2, 600)), (12, First(1, 600)), (30, Equal(100)), (20, Random(600))];
-    let cases = shapes.map(|shape| [false, true].map(|is_closed| (shape, is_closed)));
-    assert_scores(cases.as_flattened(), 6, |((length, round_trips), is_closed), seed| {
+    let cases =
+        shapes.map(|shape| [Cause::CorrectionsOff, Cause::Closure, Cause::OppositeLift].map(|cause| (shape, cause)));
+    assert_scores(cases.as_flattened(), 6, |((length, round_trips), cause), seed| {
         let (shared_edge, final_edge) = ((0, 1), (length, 0));
         let mut edges = list_ring_edges(0..length);
         edges.rotate_left((length / 2 + seed as u32 % 3) as usize);
         edges.extend([(1, length), (length + 1, 2)]);
         edges.extend((length + 1..length + 6).map(|firm| (firm + 1, firm)));
-        let mut simulation = build_slow_network(seed, &[&edges[..], &[final_edge]].concat(), round_trips);
+        let opposite_loop = [(0, length), (length, length + 7), (length + 7, 0)];
+        let mut simulation = build_slow_network(seed, &[&edges[..], &opposite_loop].concat(), round_trips);
+        if let Cause::OppositeLift = cause {
+            post_invoices(&mut simulation, &opposite_loop);
+            simulation.run_for(REST_TIMEOUT);
+        }
         post_invoices(&mut simulation, &[final_edge]);
-        if is_closed {
-            let close = Document { number: "close".into(), body: DocumentBody::Close };
-            assert_eq!(simulation.post_document(0, length, close), SAVED);
-        } else {
-            switch_corrections_off(&mut simulation, 0, length);
+        match cause {
+            Cause::CorrectionsOff => switch_corrections_off(&mut simulation, 0, length),
+            Cause::Closure => {
+                let close = Document { number: "close".into(), body: DocumentBody::Close };
+                assert_eq!(simulation.post_document(0, length, close), SAVED);
+            }
+            Cause::OppositeLift => {}
         }
         edges.retain(|&edge| edge != shared_edge);
         post_invoices(&mut simulation, &edges);
@@ -123,4 +133,14 @@ fn firm_that_keeps_restarting_beside_a_loop_without_corrections_delays_it_only_o
         simulation.run_for(150 * SECOND);
         100.0 - simulation.get_debt(3, 0).0 as f64 / 700.0
     });
+}
+
+#[test]
+#[should_panic(expected = "bug 11434")]
+fn short_loop_that_cannot_be_restored_waits_for_a_firm_that_is_away_for_five_minutes() {
+    let mut simulation = build_ring(0, Duration::from_millis(10), Cause::CorrectionsOff);
+    post_invoices(&mut simulation, &list_edges()[..1]);
+    simulation.start_fault(FaultKind::Crash(5, CrashKind::Kill), 300 * SECOND);
+    let percent = measure_score(&mut simulation);
+    assert!(percent >= 90.0, "bug 11434: {percent:.1}%");
 }
