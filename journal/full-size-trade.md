@@ -67,3 +67,8 @@ One run of `hubs --cleared-backlog --traffic-sigma 2 --seed 5602` with default n
 
 A hub with 19,000 trustlines (`hub-contention --seed 5603`, 150 invoices a second) **broke P4** when it was killed for 5 s: it needed 110 s to reconnect ([13401](bugs/13401.md)). Until then its machine was
 over 90% busy, and other invoices had a p99 of 108 ms.
+
+## After
+
+Question 3 needs the same machines for each comparison, and all runs must fit into half an hour. So one set of 100 machines repeats the steady trade and the hub of 19,000 trustlines.
+A second set alternates the backlog with release 0.5.0: twice plain, once with invoices and a killed hub, and once with a power loss of 2% of the machines, which shows whether 200,000 processes need another run.
