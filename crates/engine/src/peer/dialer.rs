@@ -32,6 +32,11 @@ const OUTAGE_DIVISOR: u32 = 300;
 const RELAYED_OUTAGE_DIVISOR: u32 = 20;
 /// The same for [`PeerState::Stopped`].
 const STOPPED_OUTAGE_DIVISOR: u32 = 4;
+/// A closed port may be a forwarder's, and the peer may lack this node's address. So with their jitter, this delay and
+/// the next stay below the 30 s in which a reservation must resolve.
+const MAX_STOPPED_DELAY: Duration = Duration::from_secs(6);
+/// The delay for [`PeerState::SlowAfterStop`].
+const SLOW_AFTER_STOP_DELAY: Duration = Duration::from_secs(16);
 /// The least time between two announcements to all peers, which a peer that relays could otherwise trigger at will.
 pub(super) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
 /// The count of failed attempts at which the log reports a peer, once for each outage.
@@ -176,13 +181,13 @@ pub(super) fn add_jitter(delay: Duration) -> Duration {
 
 fn get_retry_delay(addresses: &[String], outage: Duration, peer_state: PeerState) -> Duration {
     let has_relay = addresses.iter().any(|address| parse_relayed_address(address).is_some());
-    let divisor = match peer_state {
-        PeerState::SlowAfterStop => return add_jitter(MAX_RETRY_DELAY),
-        PeerState::Stopped => STOPPED_OUTAGE_DIVISOR,
-        PeerState::Unknown if has_relay => RELAYED_OUTAGE_DIVISOR,
-        PeerState::Unknown => OUTAGE_DIVISOR,
+    let divisor = if has_relay { RELAYED_OUTAGE_DIVISOR } else { OUTAGE_DIVISOR };
+    let min_delay = match peer_state {
+        PeerState::Unknown => MIN_RETRY_DELAY,
+        PeerState::Stopped => (outage / STOPPED_OUTAGE_DIVISOR).clamp(MIN_RETRY_DELAY, MAX_STOPPED_DELAY),
+        PeerState::SlowAfterStop => SLOW_AFTER_STOP_DELAY,
     };
-    add_jitter((outage / divisor).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY))
+    add_jitter((outage / divisor).clamp(min_delay, MAX_RETRY_DELAY))
 }
 
 #[cfg(test)]
@@ -196,9 +201,9 @@ mod tests {
     fn only_a_peer_that_has_stopped_is_polled_rarely() {
         let (refusal, timeout, reset) = ((true, true), (false, false), (false, true));
         for (failures, expected_counts) in [
-            ([timeout, refusal], 10..60),
-            ([refusal, reset], 10..60),
-            ([refusal, timeout], 6..17),
+            ([timeout, refusal], 27..100),
+            ([refusal, reset], 27..100),
+            ([refusal, timeout], 10..31),
             ([reset, timeout], 160..481),
         ] {
             let add_failure =
@@ -206,8 +211,9 @@ mod tests {
             let peer_state = failures.into_iter().fold(PeerState::Unknown, add_failure);
             let (mut outage, mut dial_count) = (Duration::ZERO, 0);
             while outage < Duration::from_secs(240) {
-                outage += get_retry_delay(&["peer.example:7420".into()], outage, peer_state);
-                dial_count += 1;
+                let delay = get_retry_delay(&["peer.example:7420".into()], outage, peer_state);
+                assert!(delay <= Duration::from_secs(if peer_state == PeerState::SlowAfterStop { 24 } else { 9 }));
+                (outage, dial_count) = (outage + delay, dial_count + 1);
             }
             assert!(expected_counts.contains(&dial_count), "{dial_count} dials");
         }
