@@ -32,8 +32,13 @@ pub struct BatchScheduler {
     /// The start of the last batch that the node knows of, and the least time from then to the next one.
     started_at: Option<Time>,
     period: Duration,
-    /// The start of the last batch that was no heartbeat.
+    /// The random time by which the node starts its next batch early, so that the first flood reaches nearly all other starters in time.
+    head_start: Duration,
+    /// The start of the last batch that was no heartbeat, and of the last one that has admitted this node's debt.
     admitted_at: Time,
+    own_admitted_at: Time,
+    /// Until when debt is admitted more often, because a link with debt has gone down anywhere.
+    departure_end: Time,
     /// Whether the node has saved an invoice since the last batch.
     has_new_invoice: bool,
     /// The start of the last full batch, or of the first batch that the node knows of.
@@ -46,6 +51,8 @@ pub struct BatchScheduler {
     source: Option<LinkId>,
     /// The last time at which a document or a link that has come up has brought debt that can wait.
     changed_at: Time,
+    /// The start of the current series of outages.
+    outages_since: Time,
     /// The ids of the last floods that the node has joined. A flood could otherwise circulate on a slow loop forever.
     joined_ids: VecDeque<u32>,
     /// The earliest time at which the node starts a batch, by when a burst is saved or a new neighbour has adopted its level.
@@ -99,9 +106,12 @@ impl BatchScheduler {
         self.overlay.handle_link_change(context.now, link);
         self.source.take_if(|source| *source == link);
         let Debts { payable, receivable, .. } = context.planner.get_debts(link);
-        if payable.max(receivable).0 > 0 && context.hold.end <= context.now {
-            let id = context.random.random();
-            self.announce_outage(context, None, id);
+        if payable.max(receivable).0 > 0 {
+            self.departure_end = context.now + DEPARTURE_MEMORY;
+            if context.hold.end <= context.now {
+                let id = context.random.random();
+                self.announce_outage(context, None, id);
+            }
         }
     }
 
@@ -109,7 +119,12 @@ impl BatchScheduler {
     pub fn announce_outage(&mut self, context: &mut Context, source: Option<LinkId>, id: u32) {
         let is_due = context.now - context.outage_at >= OUTAGE_INTERVAL;
         if is_due && context.hold.end <= context.now + MAX_FLOOD_TIME && self.join_flood(id) {
-            context.outage_at = context.now;
+            if context.now - context.outage_at > MAX_PERIOD {
+                self.outages_since = context.now;
+            }
+            // After many outages, all nodes assume further ones instead of flooding them.
+            let assumed_duration = (context.now - self.outages_since) / ASSUMED_OUTAGE_DIVISOR;
+            context.outage_at = context.now + assumed_duration.min(MAX_ASSUMED_OUTAGE_DURATION);
             self.overlay.flood_message(context, source, &DiscoveryMessage::Outage(id));
         }
     }
@@ -130,8 +145,15 @@ impl BatchScheduler {
         self.overlay.add_subscriptions(context);
     }
 
-    pub fn handle_subscription(&mut self, now: Time, link: LinkId) {
-        self.overlay.handle_subscription(now, link);
+    /// Takes the subscription of the peer on `link`, which may have missed the heartbeat of the last seconds.
+    pub fn handle_subscription(&mut self, context: &mut Context, link: LinkId) {
+        self.overlay.handle_subscription(context.now, link);
+        if let Some((started_at, batch)) = self.started_at.zip(self.last_batch)
+            && batch.kind == BatchKind::Heartbeat
+            && context.now < started_at + 2 * MAX_FLOOD_TIME
+        {
+            context.send_message(link, self.build_message(context, batch));
+        }
     }
 
     /// Returns [`PlanMessage::lacks_hold`](crate::PlanMessage::lacks_hold).
@@ -165,6 +187,7 @@ impl BatchScheduler {
             self.estimator.merge_estimates(link, period.estimates);
             (self.started_at, self.admitted_at, self.full_started_at) =
                 (Some(started_at), admitted_at, Some(full_started_at));
+            self.own_admitted_at = admitted_at;
             self.period = clamp_period(context, Duration::from_millis(period.period_ms.into()));
             self.idle_end = context.now + Duration::from_millis(period.idle_ms.into()).min(IDLE_BATCH_DURATION);
             self.start_hold(context, started_at, !period.has_hold);
@@ -185,6 +208,8 @@ impl BatchScheduler {
             return;
         }
         self.estimator.merge_estimates(link, batch.estimates);
+        let departure_duration = Duration::from_secs(batch.departure_seconds.into()).min(DEPARTURE_MEMORY);
+        self.departure_end = self.departure_end.max(context.now + departure_duration);
         let is_due = |time: Option<Time>| time.is_none_or(|time| time + self.period / 2 <= context.now);
         // Concurrent starters can disagree on the kind, so a node can join one batch twice.
         let is_new = match batch.kind {
@@ -199,6 +224,9 @@ impl BatchScheduler {
         if (is_new || (starts_hold && follows_quiet_batch)) && !self.joined_ids.contains(&batch.id) {
             self.start_batch(context, Some(link), batch);
         } else {
+            if is_steady && Some(link) != self.source && self.last_batch.is_some_and(|last| last.id == batch.id) {
+                self.overlay.handle_duplicate(link);
+            }
             self.extend_period(context, link, period);
         }
     }
@@ -265,6 +293,9 @@ impl BatchScheduler {
         if self.overlay.subscribe_at.is_some_and(|time| time <= now) {
             self.overlay.add_subscriptions(context);
         }
+        if self.get_repair_time().is_some_and(|time| time <= now) {
+            self.overlay.restore_redundant_links(context);
+        }
         let is_steady = self.period > MAX_FULL_PERIOD && self.started_at.is_some_and(|time| now < time + self.period);
         if self.backlog_at.take_if(|time| *time <= now).is_some() && !is_steady {
             if !context.planner.is_behind {
@@ -290,20 +321,40 @@ impl BatchScheduler {
 
     pub fn poll_timeout(&self, context: &Context) -> Option<Time> {
         let admit_at = context.planner.has_postponed_changes().then_some(context.hold.end);
-        [self.get_start_time(context), admit_at, self.backlog_at, self.overlay.subscribe_at].into_iter().flatten().min()
+        let overlay_times = [self.overlay.subscribe_at, self.get_repair_time()];
+        [self.get_start_time(context), admit_at, self.backlog_at].into_iter().chain(overlay_times).flatten().min()
+    }
+
+    /// Returns when the next heartbeat is overdue, if it can take only the tree.
+    fn get_repair_time(&self) -> Option<Time> {
+        Some(self.started_at.filter(|_| !self.overlay.redundant_links.is_empty())? + self.period + MAX_FLOOD_TIME)
     }
 
     /// Returns when deferred debt enters the plan if trade continues, or `None` if that depends on a further document.
     pub fn find_admission_time(&self, context: &Context, now: Time) -> Option<Time> {
         let period_end = self.started_at.map(|time| time + self.period).filter(|&time| now < time);
         let time = self.get_start_time(context).or(period_end)?;
-        let is_deferred = self.get_due_kind(time) == BatchKind::Heartbeat && !self.estimator.is_credit_urgent();
-        Some(if is_deferred { self.admitted_at + ADMISSION_INTERVAL } else { time })
+        let own_time = self.own_admitted_at + self.get_own_interval(now);
+        let is_heartbeat = self.get_due_kind(time) == BatchKind::Heartbeat;
+        Some(if is_heartbeat { own_time.min(self.admitted_at + ADMISSION_INTERVAL).max(time) } else { time })
+    }
+
+    /// Returns the interval at which heartbeats admit the node's own debt. Some node always has a reason for a short one, so it
+    /// must not concern the others.
+    fn get_own_interval(&self, now: Time) -> Duration {
+        if self.estimator.is_credit_urgent() {
+            Duration::ZERO
+        } else if now < self.departure_end {
+            DEPARTURE_ADMISSION_INTERVAL
+        } else {
+            MAX_HOLD_DURATION
+        }
     }
 
     /// Returns when the node starts a batch, unless another node does so first. In steady trade, most documents defer nothing.
     fn get_start_time(&self, context: &Context) -> Option<Time> {
-        let period_end = self.started_at.map_or(self.ready_at, |time| self.ready_at.max(time + self.period));
+        let period_end =
+            self.started_at.map_or(self.ready_at, |time| self.ready_at.max(time + self.period - self.head_start));
         let time = [self.backlog_at, context.planner.joining_end].into_iter().flatten().fold(period_end, Time::max);
         let renews_hold =
             self.has_trade(context.now) && self.period == MAX_PERIOD && time.max(context.now) < context.hold.end;
@@ -362,11 +413,15 @@ impl BatchScheduler {
         context.median_invoice = self.estimator.find_bounded_median();
         if batch.kind != BatchKind::Heartbeat {
             self.admitted_at = now;
+            self.overlay.redundant_links.clear();
         }
-        // Some node always takes credit for urgent, so that concerns only its own debt.
-        if batch.kind == BatchKind::Heartbeat && !self.estimator.is_credit_urgent() {
+        let exponential = -context.random.random_range(MIN_HEAD_START_PROBABILITY..1.0).ln();
+        self.head_start = if self.period == MAX_PERIOD { MEAN_HEAD_START.mul_f64(exponential) } else { Duration::ZERO };
+        let own_time = self.own_admitted_at + self.get_own_interval(now);
+        if batch.kind == BatchKind::Heartbeat && now + MAX_PERIOD / 2 < own_time {
             context.planner.postpone_deferred_debt();
         } else {
+            self.own_admitted_at = now;
             context.walk_interval_scale =
                 if context.planner.has_deferred_debt() { self.period.div_duration_f64(MAX_PERIOD) } else { 1.0 };
             if batch.kind >= BatchKind::Full {
@@ -390,9 +445,16 @@ impl BatchScheduler {
 
     /// Floods `batch` with the node's own values on the overlay except for `source`.
     fn flood_batch(&self, context: &mut Context, source: Option<LinkId>, batch: Batch) {
+        let message = self.build_message(context, batch);
+        self.overlay.flood_message(context, source, &message);
+    }
+
+    fn build_message(&self, context: &Context, batch: Batch) -> DiscoveryMessage {
         let (period_ms, estimates) = (self.period.as_millis() as u32, self.estimator.get_estimates());
-        let batch = Batch { period_ms, estimates, size_sketch: context.planner.size_sketch, ..batch };
-        self.overlay.flood_message(context, source, &DiscoveryMessage::Batch(batch));
+        // The time in transit must not prolong it.
+        let departure_seconds = (self.departure_end - (context.now + MAX_FLOOD_TIME)).as_secs() as u16;
+        let size_sketch = context.planner.size_sketch;
+        DiscoveryMessage::Batch(Batch { period_ms, estimates, departure_seconds, size_sketch, ..batch })
     }
 
     /// Makes small amounts wait after the batch that has `started_at` this time, unless its period is short, the network `is_idle`, or
@@ -405,7 +467,7 @@ impl BatchScheduler {
             hold.start = started_at;
         }
         // A heartbeat changes no threshold, because each change makes walks try the waiting plan again.
-        let admitted_at = if self.estimator.is_credit_urgent() { started_at } else { self.admitted_at };
+        let admitted_at = self.own_admitted_at;
         let is_renewal = admitted_at < started_at && started_at < hold.end;
         let is_descending = if is_renewal { hold.descent_start < hold.end } else { self.estimator.is_credit_urgent() };
         hold.end = if has_hold { started_at + HOLD_TIME.mul_f64(context.period_scale) } else { started_at };

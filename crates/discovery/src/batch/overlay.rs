@@ -1,4 +1,5 @@
-//! The links that carry floods. They are few, so one flood costs about three messages per node.
+//! The links that carry floods. They are few, so one flood costs about three messages per node. A heartbeat costs one, because it
+//! takes only the spanning tree on which the last other batch has first reached each node.
 //!
 //! Random links can miss the few trustlines between two groups of firms. Such a link is added once a plan crosses it from a
 //! group without a hold.
@@ -9,7 +10,7 @@ use rand::seq::IteratorRandom;
 use sinbrook_ledger::{LinkId, Time};
 
 use crate::config::*;
-use crate::{Context, DiscoveryMessage};
+use crate::{BatchKind, Context, DiscoveryMessage};
 
 /// One node's part of the random subgraph that carries floods.
 #[derive(Debug, Default)]
@@ -17,6 +18,8 @@ pub struct Overlay {
     /// The links to which either end has subscribed, and those to which only this node has.
     links: BTreeSet<LinkId>,
     subscriptions: BTreeSet<LinkId>,
+    /// Those of `links` whose ends have both had a batch from elsewhere, so that heartbeats skip them.
+    pub redundant_links: BTreeSet<LinkId>,
     /// When the node subscribes to further links.
     pub subscribe_at: Option<Time>,
 }
@@ -31,12 +34,15 @@ impl Overlay {
     /// Takes the subscription of the peer on `link`. The node's own subscription to it then adds nothing, and a hub would
     /// spend both on its leaves.
     pub fn handle_subscription(&mut self, now: Time, link: LinkId) {
-        self.replace_subscription(now, link);
-        self.links.insert(link);
+        if !self.redundant_links.remove(&link) {
+            self.replace_subscription(now, link);
+            self.links.insert(link);
+        }
     }
 
     fn replace_subscription(&mut self, now: Time, link: LinkId) {
         self.subscriptions.remove(&link);
+        self.redundant_links.remove(&link);
         if self.subscriptions.len() < SUBSCRIPTION_COUNT {
             self.subscribe_at.get_or_insert(now + LINK_UP_DELAY);
         }
@@ -59,9 +65,23 @@ impl Overlay {
         }
     }
 
-    /// Sends `message` on each link of the overlay except `source`.
+    /// Takes a batch that has arrived on `link` after the node has joined it.
+    pub fn handle_duplicate(&mut self, link: LinkId) {
+        self.redundant_links.extend(self.links.get(&link));
+    }
+
+    /// Subscribes to the redundant links again, because the tree may have lost a node.
+    pub fn restore_redundant_links(&mut self, context: &mut Context) {
+        for link in std::mem::take(&mut self.redundant_links) {
+            context.send_message(link, DiscoveryMessage::Subscribe);
+        }
+    }
+
+    /// Sends `message` on each link of the overlay except `source`, or a heartbeat on each link of the tree.
     pub fn flood_message(&self, context: &mut Context, source: Option<LinkId>, message: &DiscoveryMessage) {
-        for &link in self.links.iter().filter(|&&link| Some(link) != source) {
+        let is_heartbeat = matches!(message, DiscoveryMessage::Batch(batch) if batch.kind == BatchKind::Heartbeat);
+        let is_skipped = |link| Some(link) == source || (is_heartbeat && self.redundant_links.contains(&link));
+        for &link in self.links.iter().filter(|&&link| !is_skipped(link)) {
             context.send_message(link, message.clone());
         }
     }

@@ -13,11 +13,18 @@ pub const PERIOD_HALF_LIFE: Duration = Duration::from_secs(10);
 pub const MAX_QUIET_GROWTH: f64 = 1.25;
 /// The time within which a flood reaches all nodes of an ordinary network.
 pub const MAX_FLOOD_TIME: Duration = Duration::from_secs(5);
+/// At the longest period, a node starts a batch early by an exponential time with this mean, up to the quantile with this
+/// probability. A flood that takes the mean then has about three starters among any number of nodes.
+pub const MEAN_HEAD_START: Duration = Duration::from_millis(300);
+pub const MIN_HEAD_START_PROBABILITY: f64 = 1e-5;
 /// A node adopts a neighbour's period that exceeds its own by this factor. Their holds then differ by at most 12 s, which is
 /// less than the grace time of a stalled link.
 pub const MAX_PERIOD_RATIO: f64 = 1.2;
 /// A batch starts at least this long after its first document, so that it covers the others of the same moment.
 pub const BATCH_DELAY: Duration = Duration::from_millis(250);
+/// After a flood of an outage, a node assumes further ones for the age of their series divided by this, up to this time.
+pub const ASSUMED_OUTAGE_DIVISOR: u32 = 4;
+pub const MAX_ASSUMED_OUTAGE_DURATION: Duration = Duration::from_secs(50);
 /// A node remembers this many batches, which covers a flood that takes 64 s around a loop at the shortest period.
 pub const MAX_JOINED_ID_COUNT: usize = 128;
 /// Nothing waits after a batch up to this period. It is also the longest of a small network.
@@ -26,6 +33,10 @@ pub const MAX_FULL_PERIOD: Duration = Duration::from_secs(2);
 /// after the second.
 pub const ADMISSION_INTERVAL: Duration = Duration::from_secs(240);
 pub const FULL_BATCH_INTERVAL: Duration = Duration::from_secs(3700);
+/// What is deferred at a firm that leaves is lost for the day. So a node admits its debt at the first interval, for the second
+/// time after it has heard that a link has gone down.
+pub const DEPARTURE_ADMISSION_INTERVAL: Duration = Duration::from_secs(120);
+pub const DEPARTURE_MEMORY: Duration = Duration::from_mins(15);
 /// Small amounts wait this long after a batch, and their threshold then has this half-life. Both shrink with the period.
 pub const HOLD_TIME: Duration = Duration::from_secs(70);
 pub const HOLD_HALF_LIFE: Duration = Duration::from_secs(1);

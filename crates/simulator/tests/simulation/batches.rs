@@ -11,6 +11,7 @@ use rayon::prelude::*;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::discovery::{BatchKind, DiscoveryMessage};
 use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason, Setting};
+use sinbrook_simulator::report::compute_percent;
 use sinbrook_simulator::simulator::{CrashKind, Fault, FaultKind, Options, Simulation, build_invoice};
 
 use crate::debt_graph::*;
@@ -23,8 +24,8 @@ const FIRM_COUNT: u32 = 200;
 const LINK_DELAY: Duration = Duration::from_millis(10);
 const LARGE_AMOUNT: Amount = Amount(1_000_000);
 const SMALL_AMOUNT: Amount = Amount(3_000);
-/// The longest wait of a new loop after the last invoice, as `docs/discovery.md` states it.
-const MAX_WAIT: Duration = Duration::from_secs(140);
+/// The longest wait of a new loop after the last invoice: a period, a hold, and 20 s for the last walks.
+const MAX_WAIT: Duration = Duration::from_secs(150);
 
 /// Returns about three edges from each of `firms` to firms with an index that is at least 5 lower. They form no loop.
 fn list_supply_edges(seed: u64, firms: Range<u32>) -> Vec<Edge> {
@@ -224,7 +225,7 @@ fn floods_of_outages_and_planning_end_at_nodes_with_a_hold() {
     }
 }
 
-/// Runs for `duration`, and returns the kind of each batch that firm 0 has passed on.
+/// Runs for `duration`, and returns the kind of each batch that firm 0 has passed on. It can be a leaf of the heartbeats' tree.
 fn list_batch_kinds(simulation: &mut Simulation, duration: Duration) -> Vec<BatchKind> {
     let kinds = Arc::new(Mutex::new(BTreeMap::new()));
     let recorded_kinds = Arc::clone(&kinds);
@@ -279,4 +280,72 @@ fn firms_that_have_missed_batches_start_no_full_one_when_they_return() {
         let kinds = list_batch_kinds(&mut simulation, 8 * MINUTE);
         assert!(!kinds.contains(&BatchKind::Full) && kinds.len() <= 9, "{kinds:?}");
     });
+}
+
+#[test]
+fn heartbeats_cost_about_one_message_per_firm() {
+    let edges = list_supply_edges(0, 0..FIRM_COUNT);
+    let mut simulation = build_network(0, LINK_DELAY, &edges);
+    add_trade(&mut simulation, &edges, 30 * MINUTE);
+    simulation.run_for(8 * MINUTE);
+    let count_floods =
+        |simulation: &Simulation| sum_messages(simulation, "batch") + sum_messages(simulation, "subscribe");
+    let count_before = count_floods(&simulation);
+    simulation.run_for(20 * MINUTE);
+    // Five of the 20 batches are admissions, which cost three.
+    let message_count = count_floods(&simulation) - count_before;
+    assert!(message_count <= u64::from((5 * 3 + 15 + 4) * FIRM_COUNT), "message_count is {message_count}");
+}
+
+#[test]
+fn small_loops_keep_waiting_while_firms_leave_the_tree_of_the_heartbeats() {
+    let faults: [fn(u32) -> FaultKind; 2] = [|firm| FaultKind::Crash(firm, CrashKind::Kill), FaultKind::Sleep];
+    assert_min_scores(100.0, &[0, 1], 3, |fault_index: usize, seed| {
+        // Each loop has a firm without invoices, and many other paths to the trading firms.
+        let (supply_edges, loop_edges) = (list_supply_edges(seed, 0..FIRM_COUNT), list_loop_edges(0, 10));
+        let mut simulation = build_network(seed, LINK_DELAY, &[&supply_edges[..], &loop_edges].concat());
+        let trade_edges = Vec::from_iter(
+            supply_edges
+                .into_iter()
+                .filter(|&(debtor, creditor)| debtor.min(creditor) >= 40 && debtor % 4 != 0 && creditor % 4 != 0),
+        );
+        add_trade(&mut simulation, &trade_edges, 30 * MINUTE);
+        simulation.run_for(10 * MINUTE);
+        post_small_invoices(&mut simulation, &loop_edges);
+        let optimum = compute_optimum(&mut simulation);
+        for firm in (40..FIRM_COUNT).step_by(4) {
+            simulation.start_fault(faults[fault_index](firm), HOUR);
+            simulation.run_for(4 * SECOND);
+        }
+        compute_percent(compute_optimum(&mut simulation), optimum)
+    });
+}
+
+#[test]
+fn loops_clear_within_two_minutes_after_their_firms_have_lost_a_partner() {
+    assert_min_scores(100.0, &[0, 1, 2, 3], 1, |minute_count, seed| {
+        let (supply_edges, loop_edges) = (list_supply_edges(seed, 0..FIRM_COUNT), list_loop_edges(FIRM_COUNT, 1));
+        let (loop_firms, leaving_firm) = (FIRM_COUNT..FIRM_COUNT + 4, FIRM_COUNT + 4);
+        let debt_edges = list_hub_edges(loop_firms, leaving_firm);
+        let edges = [&supply_edges[..], &loop_edges, &debt_edges, &[(FIRM_COUNT, 50)]].concat();
+        let mut simulation = build_network(seed, LINK_DELAY, &edges);
+        post_invoices(&mut simulation, &debt_edges);
+        add_trade(&mut simulation, &supply_edges, 20 * MINUTE);
+        simulation.run_for(5 * MINUTE);
+        simulation.start_fault(FaultKind::Crash(leaving_firm, CrashKind::Shutdown), HOUR);
+        simulation.run_for(MINUTE * (5 + minute_count));
+        loop_edges.iter().for_each(|&edge| post_invoice(&mut simulation, edge, LARGE_AMOUNT));
+        simulation.run_for(MAX_WAIT);
+        if compute_optimum(&mut simulation) == Amount::ZERO { 100.0 } else { 0.0 }
+    });
+}
+
+#[test]
+fn endless_outages_are_flooded_about_once_a_minute() {
+    let (mut simulation, ..) = start_changes(0, Change::Restart);
+    simulation.run_for(10 * MINUTE);
+    let count_before = sum_messages(&simulation, "outage");
+    simulation.run_for(9 * MINUTE);
+    let flood_count = (sum_messages(&simulation, "outage") - count_before) / u64::from(3 * FIRM_COUNT);
+    assert!((5..=10).contains(&flood_count), "flood_count is {flood_count}");
 }

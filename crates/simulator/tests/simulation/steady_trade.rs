@@ -274,8 +274,8 @@ fn restarts_and_pauses_in_steady_trade_neither_add_nor_postpone_batches() {
         |simulation: &Simulation| (0..FIRM_COUNT).map(|firm| count_messages(simulation, firm, "batch")).sum::<u64>();
     let count_before = count_batches(&simulation);
     simulation.run_for(10 * MINUTE);
-    // One flood costs about three messages per firm.
-    let batch_count = (count_batches(&simulation) - count_before) / u64::from(3 * FIRM_COUNT);
+    // An admission costs about three messages per firm, and each of the three heartbeats that follow it costs one.
+    let batch_count = (count_batches(&simulation) - count_before) / u64::from(3 * FIRM_COUNT / 2);
     assert!((8..=12).contains(&batch_count), "batch_count is {batch_count}");
 }
 
