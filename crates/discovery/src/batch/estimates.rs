@@ -130,8 +130,9 @@ impl Estimator {
     /// what waits at a firm that leaves is lost for the day.
     pub fn compute_small_amount(&self, up_share: f64) -> Amount {
         let median = self.get_estimates().median.map_or(0.0, |median| median.get_max_amount().0 as f64);
-        let share = SMALL_AMOUNT_SHARES.end * (self.hop_count.value / COSTLY_HOP_COUNT).min(1.0) * up_share.powi(2);
-        Amount((median * share.max(SMALL_AMOUNT_SHARES.start)) as i64)
+        let share = SMALL_AMOUNT_SHARES.end * (self.hop_count.value / COSTLY_HOP_COUNT).min(1.0);
+        let share = share.max(SMALL_AMOUNT_SHARES.start) * up_share.powi(2);
+        Amount((median * share.max(MIN_SMALL_AMOUNT_SHARE)) as i64)
     }
 
     /// Returns whether limits bind, so that even small lifts free credit that invoices need.

@@ -55,6 +55,8 @@ pub const LOCAL_IDLE_NODE_COUNT: u8 = 62;
 /// An amount is *small* below a share of the median invoice. That share grows with the lift hops per invoice, up to this count.
 pub const SMALL_AMOUNT_SHARES: Range<f64> = 0.125..0.375;
 pub const COSTLY_HOP_COUNT: f64 = 8.0;
+/// That share falls with the node's links that are down, but not below this.
+pub const MIN_SMALL_AMOUNT_SHARE: f64 = 0.0625;
 /// The number of its last documents from which a node computes its own values of the estimates.
 pub const SAMPLE_COUNT: usize = 15;
 /// The most by which those documents, or one neighbour, move the estimated median in a batch: a quarter of a doubling.
