@@ -224,7 +224,8 @@ impl BatchScheduler {
         if (is_new || (starts_hold && follows_quiet_batch)) && !self.joined_ids.contains(&batch.id) {
             self.start_batch(context, Some(link), batch);
         } else {
-            if is_steady && Some(link) != self.source && self.last_batch.is_some_and(|last| last.id == batch.id) {
+            let is_duplicate = Some(link) != self.source && self.last_batch.is_some_and(|last| last.id == batch.id);
+            if is_duplicate && is_steady && context.now < context.hold.end {
                 self.overlay.handle_duplicate(link);
             }
             self.extend_period(context, link, period);
@@ -415,8 +416,11 @@ impl BatchScheduler {
             self.admitted_at = now;
             self.overlay.redundant_links.clear();
         }
-        let exponential = -context.random.random_range(MIN_HEAD_START_PROBABILITY..1.0).ln();
-        self.head_start = if self.period == MAX_PERIOD { MEAN_HEAD_START.mul_f64(exponential) } else { Duration::ZERO };
+        self.head_start = Duration::ZERO;
+        if self.period == MAX_PERIOD && batch.kind < BatchKind::Quiet {
+            let probability = context.random.random_range(MIN_HEAD_START_PROBABILITY..1.0);
+            self.head_start = MEAN_HEAD_START.mul_f64(-probability.ln());
+        }
         let own_time = self.own_admitted_at + self.get_own_interval(now);
         if batch.kind == BatchKind::Heartbeat && now + MAX_PERIOD / 2 < own_time {
             context.planner.postpone_deferred_debt();
