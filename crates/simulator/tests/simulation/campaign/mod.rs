@@ -261,10 +261,13 @@ impl Scenario {
 
     /// Checks that the healed network has left no cycle behind, and that it keeps P5 on new debt.
     fn check_progress(&mut self) -> anyhow::Result<()> {
-        // As below, a loop can wait for the cut-off on a slower clock. Two clocks differ by at most `REST_TIMEOUT`.
-        let last_cut_off = self.simulation.get_time().get_date().get_start() + REST_TIMEOUT;
-        if self.simulation.get_time() < last_cut_off && compute_optimum(&mut self.simulation).0 > 0 {
-            self.simulation.run_until(last_cut_off);
+        // As below, a loop can wait for a cut-off that has passed, but not yet on the clock of one end.
+        let has_late_cut_off = |simulation: &Simulation| {
+            let views = list_ends(simulation).into_iter().map(|(firm, peer)| simulation.get_view(firm, peer));
+            views.filter_map(|view| view.record.state.get_cut_off_time()).any(|time| time <= simulation.get_time())
+        };
+        if has_late_cut_off(&self.simulation) && compute_optimum(&mut self.simulation).0 > 0 {
+            self.simulation.run_until_condition(REST_TIMEOUT, |simulation| !has_late_cut_off(simulation));
             self.simulation.run_until_idle(REST_TIMEOUT);
         }
         let residual = compute_optimum(&mut self.simulation);
