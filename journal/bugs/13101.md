@@ -6,4 +6,4 @@
 - **Cause:** The plan of a link turned around while a walk was beyond it, so the walk went back over that link and was released. A node passes no release on to the link on which it has arrived, and here that was its upstream link too.
 - **Fix:** A route whose two links are the same passes the release on in both directions.
 - **Cost:** Not measured.
-- **Test:** That seed, which failed before. It depends on timing, and no directed test exists.
+- **Test:** None that is directed. The seed had this failure only with one timing.
