@@ -40,4 +40,6 @@ These are the largest rises of a series of returns in honest rings whose bottlen
 | A limit that grows with the node's own round trips | None on equal links. With random round trips up to 600 ms, the nodes with fast links excluded in 6 of 16 runs |
 | A limit on the speed of the rise | No difference: honest series rose by 46 to 267 levels a second for each unit of the step, and those of liars by 13 to 4,700 |
 | **9,000 for each unit of the step, or 3,000 after the planning time or without a `Planning` flood** | Chosen, but with three liars among 300 firms 4 of 60 runs missed P5, where at most 1 had |
-| **The same, and the old rule at a node with five neighbours that have risen too** | Chosen. The plan has other paths there. Such a node on a slow loop of dozens of hops can still exclude an honest link |
+| The same, and the old rule at a node with five neighbours that have risen too | 1 of 60, and 4 of 60 once the plans of steady trade were local. A liar then raises its neighbour alone, and thousands of exclusions follow |
+| The same, and the old rule at a node that could push on four links | 2 of 60 |
+| **The same, and the old rule at a node with five links** | Chosen. The plan usually has other paths there. Such a node on a slow loop of dozens of hops can still exclude an honest link |

@@ -121,7 +121,7 @@ pub const MAX_BACKLOG_PLANNING_DELAY: Duration = Duration::from_secs(600);
 pub const MAX_CROSSING_RISE: i64 = 10 * super::EDGE_GAIN;
 /// A loop with round trips of 600 ms can need this rise for each unit of the step.
 pub const MAX_SLOW_RETURN_RISE: i64 = 3 * super::MAX_RETURN_RISE;
-/// A node with this many neighbours that have risen with it needs only the second rise.
+/// A node with this many links needs only the second rise. With lifts on that many, it has other loops than a stalled one.
 pub const MIN_DENSE_LINK_COUNT: usize = 5;
 pub const MAX_DENSE_RETURN_RISE: i64 = 100 * super::EDGE_GAIN;
 /// A link leaves the plan for about this time, which doubles with each exclusion up to this many times. A commit halves it.

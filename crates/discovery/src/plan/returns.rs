@@ -95,13 +95,13 @@ impl Returns {
 
     /// Returns whether no honest peer would have made these returns to a node with `step`. Slow links anywhere on a loop widen
     /// the gaps of its edges, so a moderate rise counts only once it has lasted for `max_planning_time`. Where the
-    /// rising region `is_dense`, the plan has other paths, and a lower rise with any plans suffices.
-    pub fn has_reached_limit(&self, step: i64, max_planning_time: Duration, is_dense: impl Fn() -> bool) -> bool {
+    /// graph `is_dense` at the node, the plan has other paths, and a lower rise with any plans suffices.
+    pub fn has_reached_limit(&self, step: i64, max_planning_time: Duration, is_dense: bool) -> bool {
         let is_late = self.same_plan.last.0 - self.same_plan.first.0 > max_planning_time;
         self.low_return_count >= MAX_LOW_RETURN_COUNT
             || (self.distant_return_count >= MAX_DISTANT_RETURN_COUNT && self.common_rise > MAX_COMMON_RISE)
             || self.same_plan.has_reached_limit(step * if is_late { MAX_RETURN_RISE } else { MAX_SLOW_RETURN_RISE })
-            || (self.all.has_reached_limit(step * MAX_DENSE_RETURN_RISE) && is_dense())
+            || (self.all.has_reached_limit(step * MAX_DENSE_RETURN_RISE) && is_dense)
     }
 }
 
@@ -122,7 +122,7 @@ mod tests {
                 Some(level),
                 MAX_GAP,
             );
-            returns.has_reached_limit(MAX_STEP, MAX_PLANNING_DELAY, || false)
+            returns.has_reached_limit(MAX_STEP, MAX_PLANNING_DELAY, false)
         })
     }
 

@@ -29,6 +29,8 @@ pub(super) struct Stalls {
     /// The last sign of a slow loop: a renewal, or an old walk on a stalled link. A claim or a lift that holds the whole plan of one
     /// edge is a dead end for the others.
     pub slow_loop_at: Time,
+    /// Whether lifts had passed many of the node's links at the last check.
+    has_other_loops: bool,
 }
 
 impl Stalls {
@@ -56,7 +58,7 @@ impl Stalls {
     }
 
     /// Returns whether a batch, slow planning or a slow lift explains dead ends. A neighbour can forge the evidence of each,
-    /// so they do for a limited time.
+    /// so they do for a limited time. A node with other loops loses little by a wrong exclusion, and waits only for planning.
     fn poll_planning(&mut self, context: &Context) -> bool {
         let (start, last_time) = &mut self.planning_times;
         let progress_at = context.planning_at.max(self.slow_loop_at);
@@ -70,6 +72,9 @@ impl Stalls {
         }
         let backlog_delay = if has_had_batch(context) { Duration::ZERO } else { MAX_BACKLOG_PLANNING_DELAY };
         let max_delay = context.congestion.get_max_planning_time().max(backlog_delay);
+        if self.has_other_loops {
+            return context.now < (context.planning_at + 2 * PLANNING_INTERVAL).min(*start + max_delay);
+        }
         let end = (*start + max_delay).max(self.debt_added_at + MAX_TRADE_PLANNING_DELAY);
         // Dead ends reopen along their whole path, which excess has passed at least twice.
         let reopened_at = progress_at + 2 * PLANNING_INTERVAL + (progress_at - *start) / 2;
@@ -115,6 +120,10 @@ impl Search {
         let interval = STALL_CHECK_INTERVAL.max(context.congestion.get_hop_time() * STALL_CHECK_HOPS);
         if self.stalls.poll_timeout(context).is_some_and(|time| time <= now) {
             self.stalls.check_at = None;
+            let is_lifted = |debts: &Debts| debts.restorable_payable.max(debts.restorable_receivable) > Amount::ZERO;
+            let lifted_count =
+                context.planner.iter_links().map(|link| context.planner.get_debts(link)).filter(is_lifted).count();
+            self.stalls.has_other_loops = lifted_count >= MIN_DENSE_LINK_COUNT;
             // Each change of the plan reopens dead ends, and the next walk that closes them again can be a minute away.
             if !self.links.is_dead_end() && self.stalls.has_suspect(context) {
                 self.start_walk(context);
