@@ -54,3 +54,24 @@ The simulator gains less, because the plan converges later and walks meet more d
 | Dropping a target when a debt changes | No gain |
 | Pulls in a full batch that stops no excess | 32.4 against 36.4 |
 | No targets and no announcements in a first plan | A quarter fewer frames in 3 to 25 times the rounds |
+
+## A backlog with power losses
+
+Nothing here is adopted, and the target of a third fewer messages until 90% is missed. 2% of the firms are killed during the lifts, and return over 40 s. The simulator ran with
+`--firms-per-host 400 --frame-ms 0.2 --wakeup-ms 0.2 --commit-ms 0.8 --sync-ms 1 --tunnel-ms 0.1`. Figures are messages per trustline and seconds until 90%.
+
+| Option | `hubs`, 5,000 firms | `tiers`, 4,000 firms, two seeds |
+|---|---|---|
+| No fault | 36.0; 43 | |
+| The faults | 50.6; 55 | 40.2; 44 and 40.9; 45 |
+| Targets from an age of 128 in the backlog of a huge network | 44.2; 49 | 39.8; 44 and 40.0; 44 |
+| From 400 | | 39.4; 44 and 37.0; 42 |
+| Pulls and local planning after the first outage | 65.5; 153 | |
+
+Until 99% on `hubs`, the faults raise the planner's messages from 12 to 55 per trustline, and pulls halve that. But 90% then waits for the end of the backlog's 120 s, when falls force their pushes.
+Late targets gain 1 to 13%, and delayed `spatial` by a third in the harness. Even without faults the planner sends only a third of the messages until 90%.
+
+## Silence on a grid of one-way roads
+
+The planner is not the cause. With 4,900 firms it sends its last message after 150 s. The network has 99% after 58 s, and falls silent after 419 s with 99.98%: walks cut the rest into loops, and
+the run's 6,562 lifts have a mean of 72 hops. With 19,881 firms, before these changes, the plan converged within 40 s, and walks still sent 40,000 messages a second at 120 s. That run was stopped at 189 s.

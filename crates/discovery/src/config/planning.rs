@@ -46,6 +46,8 @@ pub const MAX_EXACT_PLANNING_TIME: Duration = Duration::from_secs(20);
 pub const MAX_FAST_ROUND_TRIP: Duration = Duration::from_millis(100);
 pub const ROUND_TRIP_PER_SURCHARGE: Duration = Duration::from_millis(4);
 pub const SURCHARGE_DIVISOR: i64 = 24;
+/// It also widens the gap of each edge. With a higher limit, a loop of 200 slow links rises for minutes.
+pub const MAX_SURCHARGE: i64 = 2 * EDGE_GAIN;
 /// For this time after a node has admitted its backlog, excess of this age stops if it is negligible.
 pub const BACKLOG_DURATION: Duration = Duration::from_secs(120);
 pub const MIN_STOP_AGE: u16 = 64;

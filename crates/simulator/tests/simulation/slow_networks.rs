@@ -105,10 +105,21 @@ fn long_loop_whose_bottleneck_moves_clears_without_exclusions() {
         (80, Random(600), 300),
         (120, Equal(100), 200),
         (200, Equal(200), 100),
+        (200, Random(600), 20),
     ];
     assert_scores(&cases, 2, |(firm_count, round_trips, seconds), seed| {
         let edges = list_ring_edges(0..firm_count);
         let mut simulation = build_slow_network(seed, &edges, round_trips);
+        measure_trade(&mut simulation, &list_growing_invoices(&edges), seconds * SECOND)
+    });
+}
+
+#[test]
+fn loop_of_200_slow_links_clears_after_a_long_rise() {
+    // Without a limit on the surcharge of slow links, these seeds cancel 1% and 18%.
+    assert_scores(&[(6, 100), (107, 300)], 1, |(first_seed, seconds), seed| {
+        let edges = list_ring_edges(0..200);
+        let mut simulation = build_slow_network(first_seed + seed, &edges, RoundTrips::Equal(600));
         measure_trade(&mut simulation, &list_growing_invoices(&edges), seconds * SECOND)
     });
 }
