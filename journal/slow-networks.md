@@ -43,3 +43,24 @@ These are the largest rises of a series of returns in honest rings whose bottlen
 | The same, and the old rule at a node with five neighbours that have risen too | 1 of 60, and 4 of 60 once the plans of steady trade were local. A liar then raises its neighbour alone, and thousands of exclusions follow |
 | The same, and the old rule at a node that could push on four links | 2 of 60 |
 | **The same, and the old rule at a node with five links** | Chosen. The plan usually has other paths there. Such a node on a slow loop of dozens of hops can still exclude an honest link |
+
+## Results
+
+The later runs also have the changes to batches and to the planner of the same day.
+
+| Runs that fail | Before | After |
+|---|---|---|
+| `honest_networks`, seeds 0 to 1,499 | 69 | 7 |
+| Three of 300 firms return every push, seeds 1 to 60 | At most 1 | 0 |
+| They return pushes and adapt ([515](bugs/515.md)), from seed 9,000 until a timeout | 0 of 29 | 0 of 41 |
+| They keep pushes and adapt ([516](bugs/516.md)), seeds 9,000 to 9,007 | 0 of 48 | 0 of 48 |
+
+The last two rows are too few runs to show a change of a rate near 1%. No new defence against those two attacks was built. A dense node's limit of 800 levels for each unit
+of the step, instead of 2,000, passed four seeds that had missed, but its cost in honest deep graphs is not known.
+
+| Seeds that still fail | Symptom |
+|---|---|
+| 140, 810, 1238 | Loops of 81 to 94 hops with unequal round trips, beside endless restarts, reach 0 to 4%. In 140 the plan had not converged; the others were not traced |
+| 822, 1194 | 88%. In 1194 a loop of 7 edges wins over one of 8 |
+| 866 | The plan of 91 hops does not converge, and the network is not silent |
+| 253 | A reservation on 157 slow hops lasts 67 s, beyond the checker's bound for fast links |

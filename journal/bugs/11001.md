@@ -1,6 +1,6 @@
 # 11001: Nodes exclude honest links while a slow plan converges
 
-- **Status:** fixed, up to the limits in [slow networks](../slow-networks.md).
+- **Status:** fixed, except at a node with five or more links, which keeps the old limit for returned pushes ([slow networks](../slow-networks.md)).
 - **Found by:** a tester, which is a model, on real processes of 3634e900.
 - **Symptom:** One loop of 62 honest firms with round trips of 100 ms cancelled 0.2% in 600 s. Two of its links were out of clearing.
 - **Cause:** Two defences against liars fired. The count of returned pushes added up the rises of unrelated plans, and its limit ignored that slow links widen the gaps between levels. The stall check believed `Planning` floods for 150 s from the first one, whatever the links' delay, and knew nothing of batches, of slow lifts, or of the time that dead ends take to reopen.
