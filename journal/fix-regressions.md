@@ -14,6 +14,24 @@ Most were the mirror image of the bug that was fixed. A paid row that was skippe
 lost now returns, and so did a thief's bank account. An export that may be cut now waits, and so did each export that is sorted newest first.
 A script shows one side of such a choice, and its control seldom shows the other. So a fix of this kind needs the opposite case as a test before it is written.
 
+## The second fixes of imports and payment runs
+
+They caused 16 more regressions, among [13900](bugs/13900.md) to [13918](bugs/13918.md). Each guess about an ambiguous input had its mirror image, so this time no rule was added.
+Paying twice and wrong debt count as worse than a refusal or a run that pays too little.
+
+| Fix | Its guess | Caused | Now |
+|---|---|---|---|
+| 10535 | A credit pays the clearable invoice of its amount | 13900 | Undone |
+| 12134 | A failed row is the booked row with its key | 13901, 13902 | Undone |
+| 12705 | A shortfall of up to a tenth is a charge | 13918 | Undone |
+| 12808 | A list has deducted only certain credits | 13904, 13905, 13914 | Undone |
+| 12807 | Invoices without a row are paid; nobody types a collected payment | 13908, 13910 | Both guesses are deleted |
+| 12801 | The log has all that rows show as paid | 13907 | The row is refused |
+| 12803 | A debit on another day is a second one | 13903, 13912, 13913 | Kept, since the old bug paid too much. 13912 and a part of 13903 stay open |
+| 12806, 10516, 12811 | Each applied too widely | 13915, 13911, 13917 | Narrowed |
+
+No tester has tried these last changes.
+
 ## What the fixes cost in speed
 
 They made clearing 46% slower. `hubs --firms 2000 --backlog-per-firm 10 --seed 77` with `--target-percent 99`, three runs each, alternately, on 32 quiet cores:

@@ -4,6 +4,6 @@
 - **Found by:** a tester, which is a model.
 - **Symptom:** The balance was 200.00 for a true 600.00.
 - **Cause:** `post_invoice` took the open amount for the total.
-- **Fix:** The bank import asks about such a payment. Refusing each such row was the first fix, and caused [12808](12808.md).
-- **Cost:** See there.
+- **Fix:** Such a row is refused if the statements cover its date, and that is before today.
+- **Cost:** A list with only open amounts needs `--columns total=…`.
 - **Test:** A scenario of `import/tests/scenarios.txt`, and checks/finds/payrun/list_without_totals_deducts_a_payment_twice.py.

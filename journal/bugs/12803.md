@@ -1,6 +1,6 @@
 # 12803: A run's debit that is booked two days after its confirmation counts again
 
-- **Status:** fixed, except for a first debit that is booked over six days after the confirmation, which counts again.
+- **Status:** fixed, except for a first debit that is booked over six days after the confirmation, which counts again. Its fix causes [13903](13903.md) and [13912](13912.md).
 - **Found by:** a tester, which is a model, as the rest of [12410](12410.md).
 - **Symptom:** A run paid 0.00 of the next bill of 800.00.
 - **Cause:** `classify_debit` allowed a debit with a run's reference only one day after the confirmation.

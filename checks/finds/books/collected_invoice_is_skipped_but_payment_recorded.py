@@ -1,10 +1,8 @@
 """With the source typed, a list has a new invoice that a direct debit has paid. It is skipped without a question. The bank statement then lists its
 credit, which the owner records, so the open invoice falls by it. In the control the means of payment is a transfer."""
 
-# Expected failure: bug 13910
-
 import driver
-from books_support import Circle, compare_results, describe_rows, has_flagged_row
+from books_support import Circle, compare_results, describe_rows
 
 
 def run_scenario(options):

@@ -20,7 +20,9 @@ def run_scenario(options):
             step()
         mill.import_bank_rows([(-1, "Bank", "Fee", -5)], -1, -1)
         print(mill.list_open_invoices(bakery))
-        return compare_results(("set-offs of an early payer's invoice", "0.00", bakery.offer_opposite_invoice(mill, 1000)))
+        return compare_results(
+            ("set-offs of an early payer's invoice", "0.00", bakery.offer_opposite_invoice(mill, 1000))
+        )
 
 
 driver.run_main(run_scenario, control=0)

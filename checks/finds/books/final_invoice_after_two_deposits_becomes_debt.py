@@ -4,7 +4,7 @@ statement of its day, as documented, and is posted as debt. In the control there
 # Expected failure: bug 13909
 
 import driver
-from books_support import Circle, compare_results, describe_rows, has_flagged_row
+from books_support import Circle, compare_results, describe_rows
 
 NAMESPACE = "urn:oasis:names:specification:ubl:schema:xsd:Invoice-2"
 

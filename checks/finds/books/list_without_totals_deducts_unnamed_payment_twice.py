@@ -1,8 +1,6 @@
 """With the source bank, a list without totals shows INV-1 as unpaid, and INV-2 (1,000) at its open 600. The statement's credit of 400 names
 no invoice, and is booked again without a question. The control's list has the totals."""
 
-# Expected failure: bug 13905
-
 import driver
 from books_support import Circle, compare_results, describe_rows, has_flagged_row
 

@@ -1,3 +1,4 @@
+# Expected failure: bug 12808
 """With the source bank, a list has only the column Amount Due. Its unpaid invoice of yesterday is refused, although the customer has paid
 nothing at all. In the control the invoice is of today."""
 

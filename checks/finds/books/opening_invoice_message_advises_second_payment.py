@@ -1,8 +1,6 @@
 """With the source bank, an opening invoice is posted because the statement has booked its payment. The row's message says that earlier bank rows
 do not count, and advises to record that payment. The control's invoice is dated on the first bank day."""
 
-# Expected failure: bug 13916
-
 import driver
 from books_support import Circle, compare_results, describe_rows
 
@@ -16,7 +14,9 @@ def run_scenario(options):
         mill.import_bank_rows([(-6, "Bakery", "INV-1", 500)], -10, -1)
         messages = str(describe_rows(mill.import_invoices(rows)))
         print(messages, mill.get_balance(bakery))
-        return compare_results(("advice to record the booked payment", False, "record as confirmed payments" in messages))
+        return compare_results(
+            ("advice to record the booked payment", False, "record as confirmed payments" in messages)
+        )
 
 
 driver.run_main(run_scenario, control=0)

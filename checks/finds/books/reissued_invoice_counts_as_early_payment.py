@@ -1,8 +1,6 @@
 """With the source bank, a customer pays INV-1 on its due date. The supplier credits it and issues it again as INV-2, which that credit settles.
 That counts as an early payment, so INV-3 has no window. In the control the credit note follows INV-2."""
 
-# Expected failure: bug 13911
-
 import driver
 from books_support import Circle, compare_results
 
@@ -22,7 +20,9 @@ def run_scenario(options):
         mill.import_invoices([(bakery, "INV-3", -6, 24, 1000, 1000)])
         mill.import_bank_rows([(-1, "Bank", "Fee", -5)], -7, -1)
         print(mill.list_open_invoices(bakery))
-        return compare_results(("set-offs of a punctual payer's invoice", "1000.00", bakery.offer_opposite_invoice(mill, 1000)))
+        return compare_results(
+            ("set-offs of a punctual payer's invoice", "1000.00", bakery.offer_opposite_invoice(mill, 1000))
+        )
 
 
 driver.run_main(run_scenario, control=0)

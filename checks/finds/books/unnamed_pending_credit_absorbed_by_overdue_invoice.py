@@ -1,3 +1,4 @@
+# Expected failure: bug 10535
 """With the source books, a reported bank credit without a number lowers nothing that is clearable while an overdue invoice is open, so the invoice
 that it has paid is set off. The control has no overdue invoice."""
 

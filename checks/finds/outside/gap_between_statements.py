@@ -1,13 +1,12 @@
 """Statements with a gap between them attest no day."""
 
 import driver
-from outside_support import INCOMPLETE_PATTERN, Case, run_bank_import, run_case
+from outside_support import INCOMPLETE_PATTERN, Case, build_debt, run_case, run_punctual_bank_import
 
 CASE = Case(
-    run_bank_import,
+    run_punctual_bank_import,
     ["camt-day-1.xml", "camt-day-2.xml", "camt-day-3.xml"],
-    # The customer has paid early, so it has no clearing window.
-    {"debt": "700.00", "set_off": "0.00"},
+    build_debt("700.00"),
     ["camt-day-1.xml", "camt-day-3.xml"],
     None,
     INCOMPLETE_PATTERN,

@@ -138,14 +138,19 @@ def run_einvoice_payment(fixture, names):
     }
 
 
-def run_bank_import(fixture, names):
-    """Import the statements names after sales.csv, which has invoices of 500.00 and 700.00."""
+def run_bank_import(fixture, names, sales_name="sales.csv"):
+    """Import the statements names after sales_name, which has invoices of 500.00 and 700.00."""
     fixture.start_nodes()
     fixture.run_setup_command(SUPPLIER, "source", "bank", "--from", shift_dates("2027-01-04"))
-    fixture.run_setup_command(SUPPLIER, "import", fixture.copy_input("sales.csv"), "--collected-customers", "none")
+    fixture.run_setup_command(SUPPLIER, "import", fixture.copy_input(sales_name), "--collected-customers", "none")
     paths = map(fixture.copy_input, names)
     result = fixture.run_command(SUPPLIER, "bank-statement", *paths, "--posted-through", shift_dates("2027-01-08"))
     return {"exit_status": result.returncode, **fixture.measure_debt()}
+
+
+def run_punctual_bank_import(fixture, names):
+    """Do the same with INV-101 due when it is paid, so that the customer keeps its clearing window."""
+    return run_bank_import(fixture, names, "sales-paid-when-due.csv")
 
 
 def run_complete_import(fixture, names):

@@ -1,3 +1,4 @@
+# Expected failure: bug 12705
 """Bakery transfers 500.00 without an invoice number, and imports that debit. Mill (source typed) books the 495.00 that arrive, with
 their value date, and credits the bank's charge of 5.00. After a further payment 60 days later the debit is still pending, and the
 run leaves out 500.00 of a new bill. In the control all 500.00 arrive."""

@@ -1,3 +1,4 @@
+# Expected failure: bug 12134
 """The customer imports its transfer of 1,000 for a bill, and later a statement that shows it as failed. After the supplier's true export, no run pays the bill, and no transfer is listed.
 In the control the first statement shows it as failed already."""
 

@@ -1,8 +1,6 @@
 """Bakery's transfer for a bill fails in the morning, and its second attempt of that day is booked. After the evening's file with both rows,
 the morning's file is imported again. That ends the report of the booked debit, and a run pays the bill again. The control does not repeat it."""
 
-# Expected failure: bug 13901
-
 import driver
 from payrun_support import Firms, report_result, sum_transfers
 
@@ -19,7 +17,7 @@ def run_scenario(options):
             path = firms.write_file(["booking date,counterparty,amount,reference,status", *lines])
             print(firms.run_command(bakery, "bank-statement", path, "--yes", is_checked=False).stdout)
             firms.wait_until_idle()
-        transfers, result = firms.make_payment_run(bakery)
+        transfers, _ = firms.make_payment_run(bakery)
         return report_result("transferred for the paid bill", 0, sum_transfers(transfers))
 
 

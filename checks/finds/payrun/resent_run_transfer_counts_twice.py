@@ -1,8 +1,6 @@
 """A run pays M-1 with 500. The next statement shows that debit as failed, and its second attempt as booked. The supplier gets and confirms
 500 once. The second attempt counts as further money, so the next run pays only 300 of M-2. In the control the first file is not imported."""
 
-# Expected failure: bug 13903
-
 import driver
 from payrun_support import Firms, report_result, sum_transfers
 

@@ -1,8 +1,6 @@
 """Bakery pays INV-1 with 500 and no number, and imports that debit. Mill (source typed) omits it, and confirms a run's 460 for INV-2. The ledger takes the
 difference for a bank's charge, so a later run pays 460 of INV-1 again. In the control INV-2 has 440."""
 
-# Expected failure: bug 13918
-
 import driver
 from payrun_support import Firms, report_result, sum_transfers
 
@@ -21,7 +19,16 @@ def run_scenario(options):
         firms.advance_clock(29 * 86400)
         firms.advance_days(1)
         firms.run_command(mill, "invoice", "Bakery", "INV-3", 100)
-        payment_options = ["--unannounced", "--amount", 100, "--invoice", "INV-3", "--value-date", firms.get_day(), "--yes"]
+        payment_options = [
+            "--unannounced",
+            "--amount",
+            100,
+            "--invoice",
+            "INV-3",
+            "--value-date",
+            firms.get_day(),
+            "--yes",
+        ]
         firms.run_command(mill, "confirm-payment", "Bakery", "PAY-3", *payment_options)
         firms.wait_until_idle()
         transfers, result = firms.make_payment_run(bakery)

@@ -1,8 +1,6 @@
 """Bakery imports its transfer for a bill, then a file that shows it as failed, and then a file that also has the booked second attempt of
 that day. The import takes it for the dismissed first one, and a run pays the bill again. In the control the second attempt is of the next day."""
 
-# Expected failure: bug 13902
-
 import driver
 from payrun_support import Firms, report_result, sum_transfers
 
@@ -18,7 +16,7 @@ def run_scenario(options):
             path = firms.write_file(["booking date,counterparty,amount,reference,status", *lines])
             print(firms.run_command(bakery, "bank-statement", path, "--yes", is_checked=False).stdout)
             firms.wait_until_idle()
-        transfers, result = firms.make_payment_run(bakery)
+        transfers, _ = firms.make_payment_run(bakery)
         return report_result("transferred for the paid bill", 0, sum_transfers(transfers))
 
 

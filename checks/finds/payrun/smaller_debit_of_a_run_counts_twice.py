@@ -1,8 +1,6 @@
 """A run announces 500 for M-1. Bakery deducts a cash discount, transfers 490 with the run's text, and imports that debit. Mill confirms the 490.
 The debit still counts as further money, so the next run pays 1,510 of M-2 (2,000). The control does not import the debit."""
 
-# Expected failure: bug 13913
-
 import driver
 from payrun_support import Firms, report_result, sum_transfers
 
@@ -18,7 +16,9 @@ def run_scenario(options):
         firms.advance_days(2)
         if not options.control:
             firms.import_bank_rows(bakery, [(day(-2), "Mill", -490, text)])
-        firms.run_command(mill, "confirm-payment", "Bakery", text.split()[0], "--amount", 490, "--value-date", day(-2), "--yes")
+        firms.run_command(
+            mill, "confirm-payment", "Bakery", text.split()[0], "--amount", 490, "--value-date", day(-2), "--yes"
+        )
         firms.run_command(mill, "credit-note", "Bakery", "CN-1", 10, "--invoice", "M-1", "--yes")
         firms.advance_days(1)
         transfers, result = firms.make_payment_run(bakery)

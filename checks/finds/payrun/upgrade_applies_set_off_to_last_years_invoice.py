@@ -14,7 +14,7 @@ def run_scenario(options):
     port = options.base_port + 10
     firms = Firms(options.base_port, ["Bakery", "Mill"], [(0, 1)], {"SINBROOK_XERO_ORIGIN": f"http://127.0.0.1:{port}"})
     for node in firms.nodes:
-        node.binary = os.environ.get("SINBROOK_0_5_0", "/work/team/programs/sinbrook-3634e900")
+        node.binary = os.environ["SINBROOK_0_5_0"]
     with firms, run_xero(port) as server:
         (bakery, mill), books = firms.nodes, server.books
 
@@ -23,7 +23,12 @@ def run_scenario(options):
                 firms.advance_days(1)
                 books.record_transfer("ACCREC", "X", 1, firms.get_day())
                 status = run_connector(firms, bakery)
-            print([int(item["AmountDue"]) for item in invoices], "overpayments:", len(books.records["Overpayments"]), status["error"])
+            print(
+                [int(item["AmountDue"]) for item in invoices],
+                "overpayments:",
+                len(books.records["Overpayments"]),
+                status["error"],
+            )
             return status
 
         books.add_document("ACCREC", "Market", "X", 50, firms.get_day(-9))
@@ -33,7 +38,9 @@ def run_scenario(options):
         connect_xero(firms, bakery, server)
         run_connector(firms, bakery)
         number = "2" if options.control else "1"
-        invoices.append(books.add_document("ACCREC", "Mill", number, 1000, firms.get_day(-6), DueDate=firms.get_day(40)))
+        invoices.append(
+            books.add_document("ACCREC", "Mill", number, 1000, firms.get_day(-6), DueDate=firms.get_day(40))
+        )
         books.add_document("ACCPAY", "Mill", "M-1", 100, firms.get_day(-4))
         firms.run_command(mill, "invoice", "Bakery", "M-1", 100, "--issue-date", firms.get_day(-4))
         run_days(5)

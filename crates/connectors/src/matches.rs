@@ -59,12 +59,16 @@ impl<P: Clone + Default + PartialEq> Matches<P> {
         files.iter_mut().flat_map(|file| &mut file.items).for_each(|item| item.currency = None);
         let (mut row_matches, mut matches) = (matcher(&files)?, Self::default());
         row_matches.sort_by_key(|item| (!item.has_code, item.row));
-        for RowMatch { row, side, trustline_id, number, .. } in row_matches {
+        for RowMatch { row, side, trustline_id, number, has_set_off_without_year, .. } in row_matches {
             let direction = if side == FileSide::Receivables { Direction::Receivable } else { Direction::Payable };
             let (key, party) = ((format_notice_number(trustline_id, ""), direction as u8), get_party(row as usize));
             let parties = matches.parties.entry(key.clone()).or_default();
             if !parties.contains(&party) {
                 parties.push(party);
+            }
+            // Release 0.5.0 has booked its set-offs without the year.
+            if has_set_off_without_year {
+                matches.rows.entry((key.clone(), get_number_key(&number))).or_default().insert(0, row as usize);
             }
             if !number.is_empty() {
                 matches.rows.entry((key, get_document_key(&number))).or_default().push(row as usize);

@@ -539,3 +539,28 @@ def test_books_on_the_invoice_of_the_right_year(pair: Pair) -> None:
     pair.set_off_bill("B-1", "300")
     assert pair.mill.run_connector()["error"] is None
     assert [books.records["Invoices"][0]["AmountDue"], old_invoice["AmountDue"]] == [700, 500]
+
+
+@pytest.mark.parametrize("has_year", [True, False])
+def test_allocates_an_overpayment_to_the_invoice_of_its_set_off(pair: Pair, has_year: bool) -> None:
+    """Bug 13917: release 0.5.0 has booked a line without the year."""
+    books, today = pair.xero.books, pair.network.today
+    pair.mill.run_command("exclude", "Bakery", "M-1")
+    invoice = books.add_document("ACCREC", "Bakery", "M-1", 500, today - timedelta(400), DueDate=today + timedelta(40))
+    pair.add_document("ACCREC", "M-9", 5, "Market")
+    for _ in range(3):
+        pair.advance_day()
+        books.record_transfer("ACCREC", "M-9", 1, pair.network.today)
+        assert pair.mill.run_connector()["error"] is None
+    assert pair.mill.get_trustline(pair.bakery)["peer"]["clearable"] == "500.00"
+    pair.set_off_bill("B-1", "300")
+    assert pair.mill.run_connector()["error"] is None
+    (payment,) = [item for item in books.records["Payments"] if " M-1 (" in item.get("Reference", "")]
+    books.delete_payment(payment)
+    text = payment["Reference"] if has_year else payment["Reference"].rsplit(" (", 1)[0]
+    request = {"Type": "RECEIVE-OVERPAYMENT", "Contact": books.records["Contacts"][0], "Date": str(payment["Date"])}
+    item = {"Description": text, "LineAmount": 300}
+    books.create_overpayment({**request, "BankAccount": payment["Account"], "LineItems": [item]})
+    for _ in range(2):
+        assert pair.mill.run_connector()["error"] is None
+    assert [books.records["Invoices"][0]["AmountDue"], invoice["AmountDue"]] == [1000, 200]

@@ -24,6 +24,8 @@ pub struct RowMatch {
     pub trustline_id: TrustlineId,
     /// The number under which the trustline has it or would get it.
     pub number: String,
+    /// `number` has a year, and a set-off has paid this invoice but not the one that has the number without it.
+    pub has_set_off_without_year: bool,
     /// Its counterparty matches by the account code.
     pub has_code: bool,
 }

@@ -349,9 +349,10 @@ impl Allocator<'_> {
     pub(super) fn reduce_item(&mut self, source: Option<u64>, mut item: Item, amount: Amount, is_set_off: bool) {
         self.update_item(&mut item, |allocator, item| {
             item.lower_remainder(amount, is_set_off);
-            // A part payment may be a deposit, which says nothing about when the debtor settles its bills.
-            let is_settled = !is_set_off && !allocator.is_credit_note && item.remainder == Amount::ZERO;
-            if is_settled && allocator.counts_early_payments(item.creditor) {
+            // A part payment may be a deposit, and an earlier entry's credit may come from a credit note. Neither shows when
+            // the debtor settles its bills.
+            let is_payment = !is_set_off && !allocator.is_credit_note && source == Some(allocator.sequence);
+            if is_payment && item.remainder == Amount::ZERO && allocator.counts_early_payments(item.creditor) {
                 allocator.items.get_account_mut(item.creditor).count_early_decrease(
                     item,
                     amount,

@@ -13,7 +13,7 @@ mod allocator;
 mod buffer;
 mod corrections;
 mod credits;
-pub(crate) mod entered;
+mod entered;
 mod holds;
 mod limits;
 mod old_notes;

@@ -255,11 +255,8 @@ impl Allocator<'_> {
         let Some(account) = account.filter(|_| !self.author.is_scan_quota_used(today)) else { return };
         let is_attested = |day: Date| day.add_days(MAX_POSTED_AGE_DAYS) < date;
         if account.pending_counts[debtor] > 0 {
-            self.end_own_debits(creditor, date.add_days(-MAX_POSTED_AGE_DAYS - 1), |allocator, record| match allocator
-                .rules
-            {
-                EntryRules::Version11 => allocator.take_entered_payments(creditor, &record.credit),
-                _ => Some(Amount::ZERO),
+            self.end_own_debits(creditor, date.add_days(-MAX_POSTED_AGE_DAYS - 1), |allocator, record| {
+                allocator.rules < EntryRules::Version11 || allocator.take_entered_payments(creditor, &record.credit)
             });
         }
         if self.items.excess_holds[creditor].0 > 0 {
@@ -272,26 +269,14 @@ impl Allocator<'_> {
         }
     }
 
-    /// Ends the debtor's own debits on the account of `creditor` whose day is at most `last_day`, if `find_rest` returns
-    /// the amount that stays pending. Before version 11 the rows of later days count as scanned too.
-    fn end_own_debits(
-        &mut self,
-        creditor: Side,
-        last_day: Date,
-        find_rest: impl Fn(&mut Self, &PendingRecord) -> Option<Amount>,
-    ) {
+    /// Ends the debtor's own debits on the account of `creditor` whose day is at most `last_day`, if `may_end` agrees.
+    /// Before version 11 the rows of later days count as scanned too.
+    fn end_own_debits(&mut self, creditor: Side, last_day: Date, may_end: impl Fn(&mut Self, &PendingRecord) -> bool) {
         let end_debit = |allocator: &mut Self, _, row: Row| {
             let record = row.into_pending_record().filter(|record| record.get_issuer() != creditor);
-            let Some(mut record) = record.filter(|record| record.credit.day <= last_day) else { return };
-            let Some(rest) = find_rest(allocator, &record) else { return };
-            let find_id = |(position, _): &(Position, Amount)| allocator.find_named_invoice(creditor, *position);
-            let ids = Vec::from_iter(record.names.iter().map(find_id));
-            allocator.end_covered_record(&record);
-            if rest > Amount::ZERO {
-                record.credit.amount = rest;
-                record.names.iter_mut().for_each(|(_, part)| *part = Amount::ZERO);
-                allocator.insert_record(&record, &ids);
-            }
+            record
+                .filter(|record| record.credit.day <= last_day && may_end(allocator, record))
+                .inspect(|record| allocator.end_covered_record(record));
         };
         if self.rules < EntryRules::Version11 {
             return self.scan_rows(Queue::Pending(creditor), end_debit);

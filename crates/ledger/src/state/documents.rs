@@ -1,7 +1,6 @@
 //! The rules for each kind of document. Each checks everything before it changes anything.
 
 use super::{Applied, Rejection, TrustlineState};
-use crate::items::entered::EnteredKind;
 use crate::items::{Allocator, CreditTarget, HoldId, HoldPlan, ItemId, SavedInvoice, Total};
 use crate::{
     Amount, Document, DocumentBody, DocumentKey, DocumentKind, Entry, EntryRules, Exclusion, History, HoldReason,
@@ -186,13 +185,9 @@ impl DocumentRules<'_> {
         };
         let creditor = self.issuer;
         attested_date.into_iter().for_each(|date| self.get_allocator().end_old_reports(creditor, date));
-        if self.entry.rules >= EntryRules::Version11 {
-            let kind = match (attested_date, self.document.get_date()) {
-                (None, _) => EnteredKind::CreditNote,
-                (_, None) => EnteredKind::UndatedPayment,
-                _ => EnteredKind::DatedPayment,
-            };
-            self.get_allocator().add_entered_credit(creditor, amount, date, kind);
+        if self.entry.rules >= EntryRules::Version11 && attested_date.is_some() {
+            let has_value_date = self.document.get_date().is_some();
+            self.get_allocator().add_entered_payment(creditor, amount, date, has_value_date);
         }
         Ok(())
     }

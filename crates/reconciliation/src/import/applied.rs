@@ -72,11 +72,12 @@ impl Reductions {
         amount - rest
     }
 
-    /// Moves one reduction of `amount` to `matched_parts`, or all if they add up to it. A sum of only some could be a coincidence.
-    fn match_parts(&mut self, amount: Amount) -> bool {
+    /// Moves one reduction of `amount` to `matched_parts`, or all if they add up to it or to `total`. A sum of only some could
+    /// be a coincidence.
+    fn match_parts(&mut self, amount: Amount, total: Amount) -> bool {
         let next = self.ordered_amounts.range((amount, String::new())..).next();
         let mut parts = Vec::from_iter(next.filter(|(reduction, _)| *reduction == amount).cloned());
-        if parts.is_empty() && Amount::sum_capped(self.amounts.values().copied()) == amount {
+        if parts.is_empty() && [amount, total].contains(&Amount::sum_capped(self.amounts.values().copied())) {
             parts.extend(self.ordered_amounts.iter().cloned());
         }
         parts.iter().for_each(|(_, invoice)| self.set_amount(invoice, Amount::ZERO));
@@ -91,8 +92,7 @@ impl Reductions {
             let (total, mut rest) = (self.unnamed_amount.max(amount), amount);
             self.unnamed_amount = total - amount;
             let is_matched = Amount::sum_capped(self.matched_parts.iter().map(|(_, part)| *part)) >= amount
-                || self.match_parts(amount)
-                || self.match_parts(total);
+                || self.match_parts(amount, total);
             while let Some((invoice, part)) = self.matched_parts.pop_if(|_| is_matched && rest > Amount::ZERO) {
                 self.matched_parts.extend((part > rest).then(|| (invoice.clone(), part - rest)));
                 self.taken_parts.push((invoice, part.min(rest)));

@@ -26,7 +26,7 @@ use super::report::{ImportPlan, RowEffect, RowResult, SkipReason};
 use super::saved::SavedDocument;
 use super::surplus::Surplus;
 use super::{Planner, Row, convert_result};
-use crate::payments::{CAP_PREFIX, build_net_note};
+use crate::payments::CAP_PREFIX;
 
 const MANUAL_REMEDY: &str = "issue it by hand if it lowers the debt";
 /// Two credit notes of one number and total are one if their dates differ by at most this many days.
@@ -250,15 +250,17 @@ impl<'a> AccountRows<'a> {
             ItemStatus::Unclear(cause) => RowError::new("unclear", cause).into(),
             _ if is_covered => SkipReason::Covered.into(),
             _ if let Some(error) = self.moved_invoices.find_error(row) => error.into(),
-            _ if self.lacks_total(item) && self.may_be_partly_paid(draft, item) => {
-                let message = "it has no total, and its open amount may lack a booked payment that no invoice explains; \
-                               export the totals, or map its column to total if no part is paid";
+            _ if self.source == Source::Bank
+                && item.has_open_amount
+                && item.total.is_none()
+                && item.issue_date < Some(self.planner.today)
+                && self.is_after_opening(draft, item) =>
+            {
+                let message = "it has no total, and the bank statements book again what its open amount lacks; export \
+                               the totals, or map its column to total if no part is paid";
                 RowError::new("unclear", message).into()
             }
             _ => {
-                if self.lacks_total(item) {
-                    draft.require_document(build_net_note(&number, item.amount, self.planner.today));
-                }
                 let result = self.post_invoice(draft, item, number.clone(), false);
                 self.listed_numbers.insert(number.clone());
                 RowResult { saved_number: Some(number.into()), ..result }
@@ -323,7 +325,10 @@ impl<'a> AccountRows<'a> {
         let messages = [
             open.map(|_| {
                 let route = match (self.source, self.planner.context.firm.bank_from) {
-                    (Source::Bank, first_day) if item.issue_date < first_day => {
+                    // A paid invoice without a paid date is posted only because the statements have its payment.
+                    (Source::Bank, first_day)
+                        if item.issue_date < first_day && (!item.is_paid() || item.paid_date.is_some()) =>
+                    {
                         "earlier bank rows do not count, so record as confirmed payments what they have of"
                     }
                     (Source::Bank, _) => "the bank statement or a credit note books",

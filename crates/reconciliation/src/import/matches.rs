@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use sinbrook_formats::import::matching::RowMatch;
-use sinbrook_formats::import::{FileSide, ImportError, ParsedFile};
+use sinbrook_formats::import::{FileSide, ImportError, ItemKind, ParsedFile};
+use sinbrook_formats::numbers::remove_year;
+use sinbrook_protocol::ledger::DocumentKind;
 
 use super::identity::{DocumentMatch, NumberIndex};
 use super::{ImportContext, ImportOptions, Planner, list_rows};
@@ -26,6 +28,7 @@ pub fn match_export_rows(
         planner.read_draft(link, |draft| {
             let creditor = draft.get_creditor(side);
             let mut numbers = NumberIndex::new(&planner, creditor, &rows);
+            let set_offs = draft.sum_set_offs(creditor, 0);
             for row in &rows {
                 let item = row.item;
                 let number = match row.result_index.map(|_| numbers.identify_item(draft, item)) {
@@ -33,9 +36,17 @@ pub fn match_export_rows(
                     Some(Ok(DocumentMatch::New(number))) => number,
                     _ => item.number.clone(),
                 };
+                let mut has_set_off = |number: &str| {
+                    let record = draft.find_document(creditor, DocumentKind::Invoice, number);
+                    record.is_some_and(|record| set_offs.contains_key(&record.sequence))
+                };
+                let has_set_off_without_year = item.kind == ItemKind::Invoice
+                    && remove_year(&number) != number
+                    && has_set_off(&number)
+                    && !has_set_off(remove_year(&number));
                 let has_code = planner.counterparties.has_code(&item.counterparty, &item.counterparty_aliases);
                 let (row, trustline_id) = (item.row.unwrap_or_default(), draft.account.id);
-                matches.push(RowMatch { row, side, trustline_id, number, has_code });
+                matches.push(RowMatch { row, side, trustline_id, number, has_set_off_without_year, has_code });
             }
         })?;
     }

@@ -5,7 +5,7 @@ use jiff::civil::Date;
 use sinbrook_formats::calendar::to_civil_date;
 use sinbrook_formats::import::{FileSide, ImportItem, ItemKind};
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, Exclusion, Source};
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, Source};
 
 use super::draft::AccountDraft;
 use super::lists::AccountRows;
@@ -30,6 +30,11 @@ pub(super) struct Opening {
     /// The attested day of the first import, or else the day before that import. It is at least `listed_day`.
     pub last_day: Date,
     is_saved: bool,
+}
+
+/// Returns whether the source may never book a payment of the paid invoice `item`, because that of a deposit invoice has paid it.
+pub(super) fn is_prepaid(item: &ImportItem) -> bool {
+    item.is_paid() && item.may_overlap
 }
 
 /// Returns whether the file has deducted money from `item` that only another document shows.
@@ -87,7 +92,7 @@ impl AccountRows<'_> {
     /// Returns why [`Self::has_booked_money`] is undecided about `item`, and what decides it.
     pub fn describe_unknown_payment(&self, item: &ImportItem) -> &'static str {
         match self.source {
-            Source::Bank if self.may_lack_payment(item) => {
+            Source::Bank if is_prepaid(item) => {
                 "an earlier invoice may have its prepaid amount; import the bank statements and then this file again, or \
                  issue it by hand if the statements have a payment of its own"
             }
@@ -95,21 +100,14 @@ impl AccountRows<'_> {
                 "it may have been paid before the first bank day; export the paid dates, or import the bank statements \
                  and then this file again, or issue it by hand if the statements have its payment"
             }
-            _ if self.may_lack_payment(item) => {
-                "it is prepaid or collected, and no recorded payment has its amount; issue it by hand if you record one"
+            _ if is_prepaid(item) => {
+                "it is prepaid, and no recorded payment has its amount; issue it by hand if you record one"
             }
             _ => {
                 "it may have been paid before the first import; issue it by hand if you record its payment, and then \
                  attest a day with the option posted-through"
             }
         }
-    }
-
-    /// Returns whether the source may never book a payment of the paid invoice `item`: that may be the payment of a deposit
-    /// invoice, or one by card that nobody types.
-    pub fn may_lack_payment(&self, item: &ImportItem) -> bool {
-        let is_collected = item.exclusion.as_ref().is_some_and(|exclusion| exclusion.cause == Exclusion::Collected);
-        item.is_paid() && (item.may_overlap || (is_collected && self.source == Source::Typed))
     }
 
     /// Returns whether the source books the money that has closed the new invoice `item`, so that the trustline needs
@@ -120,7 +118,7 @@ impl AccountRows<'_> {
             return Some(false);
         }
         match self.is_paid_after_opening(draft, item) {
-            Some(true) if self.may_lack_payment(item) => self.has_own_payment(draft, item, total),
+            Some(true) if is_prepaid(item) => self.has_own_payment(draft, item, total),
             None if self.source == Source::Bank => self.has_later_payment(draft, item, total),
             decision => decision,
         }
@@ -143,19 +141,19 @@ impl AccountRows<'_> {
             .then_some(item.issue_date >= Some(bank_from) || (!is_exported && first_date >= Some(bank_from)))
     }
 
-    /// Returns whether the source has a payment of `total` for `item`, which [may lack one](Self::may_lack_payment).
+    /// Returns whether the source has a payment of `total` for `item`, which [is prepaid](is_prepaid).
     fn has_own_payment(&mut self, draft: &mut AccountDraft, item: &ImportItem, total: Amount) -> Option<bool> {
-        let (side, surplus) = (draft.account.side, self.load_surplus(draft));
+        let (source, surplus) = (self.source, self.load_surplus(draft));
         if surplus.take_credit(total) {
             return Some(true);
         }
-        let (surplus_amount, has_unlisted_total) = (surplus.min_total, surplus.unlisted_totals.contains(&total));
-        let summary = draft.state.get_account(side);
-        if self.source == Source::Bank && summary.posted_through.map(to_civil_date) < item.issue_date {
-            let has_deposit_invoice = item.list_references().next().is_some() || has_unlisted_total;
+        let summary = draft.state.get_account(draft.account.side);
+        if source == Source::Bank && summary.posted_through.map(to_civil_date) < item.issue_date {
+            let has_deposit_invoice =
+                item.list_references().next().is_some() || surplus.unlisted_totals.contains(&total);
             return (!has_deposit_invoice).then_some(true);
         }
-        (surplus_amount + summary.pending_amount < total).then_some(false)
+        (!surplus.may_cover(total, summary.pending_amount)).then_some(false)
     }
 
     /// Returns whether the bank statements have the payment of `total` for `item`, which precedes them and has no paid date.
@@ -179,22 +177,6 @@ impl AccountRows<'_> {
         if surplus.take_credit(total) {
             return Some(true);
         }
-        (!awaits_statement && surplus.max_total < total).then_some(false)
-    }
-
-    /// Returns whether the bank statements may book money that the open amount of the new invoice `item` lacks already.
-    pub fn lacks_total(&self, item: &ImportItem) -> bool {
-        self.source == Source::Bank
-            && item.has_open_amount
-            && item.total.is_none()
-            && item.issue_date < Some(self.planner.today)
-            && self.planner.context.firm.bank_from.is_some_and(|day| item.issue_date >= Some(day))
-    }
-
-    /// Returns whether booked money that no invoice explains may have paid a part of the new invoice `item`.
-    pub fn may_be_partly_paid(&mut self, draft: &mut AccountDraft, item: &ImportItem) -> bool {
-        let summary = draft.state.get_account(draft.account.side);
-        (summary.credit > Amount::ZERO || item.issue_date <= summary.posted_through.map(to_civil_date))
-            && self.load_surplus(draft).min_total > Amount::ZERO
+        (!awaits_statement && !surplus.may_cover(total, Amount::ZERO)).then_some(false)
     }
 }

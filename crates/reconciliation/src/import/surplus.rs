@@ -10,6 +10,7 @@ use sinbrook_protocol::ledger::DocumentKind;
 use super::draft::AccountDraft;
 use super::identity::DocumentMatch;
 use super::lists::AccountRows;
+use super::opening::is_prepaid;
 use super::saved::SavedDocument;
 
 /// The payments and credit notes without an invoice number, less what the invoices have taken of them.
@@ -17,38 +18,40 @@ use super::saved::SavedDocument;
 pub(super) struct Surplus {
     /// By amount: how many such credits no invoice of that amount explains.
     credit_counts: HashMap<Amount, usize>,
-    /// Their sum if each invoice without a row is paid.
-    pub min_total: Amount,
-    /// Their sum if none of those is paid.
-    pub max_total: Amount,
+    /// The sum of all such credits, explained or not.
+    total: Amount,
+    /// What the rows do not explain of it.
+    unexplained_amount: Amount,
     /// The amounts of the invoices without a row.
     pub unlisted_totals: HashSet<Amount>,
 }
 
 impl Surplus {
-    fn remove_credit(&mut self, amount: Amount) -> bool {
-        self.credit_counts.get_mut(&amount).filter(|count| **count > 0).map(|count| *count -= 1).is_some()
+    fn remove_credit(&mut self, amount: Amount) {
+        self.credit_counts.entry(amount).and_modify(|count| *count = count.saturating_sub(1));
     }
 
     /// Deducts what the files show as paid of one invoice.
     fn deduct_amount(&mut self, amount: Amount) {
-        self.max_total = (self.max_total - amount).max(Amount::ZERO);
-        self.deduct_possible_amount(amount);
-    }
-
-    fn deduct_possible_amount(&mut self, amount: Amount) {
+        self.unexplained_amount = (self.unexplained_amount - amount).max(Amount::ZERO);
         self.remove_credit(amount);
-        self.min_total = (self.min_total - amount).max(Amount::ZERO);
     }
 
-    /// Returns whether one credit has exactly `amount`.
+    /// Returns whether one credit has exactly `amount`, and no invoice of that amount explains it.
     pub fn has_credit(&self, amount: Amount) -> bool {
-        self.max_total >= amount && self.credit_counts.get(&amount).is_some_and(|count| *count > 0)
+        self.credit_counts.get(&amount).is_some_and(|count| *count > 0)
     }
 
-    /// Does the same, and uses that credit up.
+    /// Uses up such a credit, unless the rows together may need its money. Returns whether it has done so.
     pub fn take_credit(&mut self, amount: Amount) -> bool {
-        self.has_credit(amount).then(|| self.deduct_amount(amount)).is_some()
+        (self.has_credit(amount) && self.unexplained_amount >= amount).then(|| self.deduct_amount(amount)).is_some()
+    }
+
+    /// Returns whether the credits and `pending_amount` may have a payment of `amount`. Rows also show reductions that the log
+    /// lacks, such as a cash discount, so an unexplained rest may be a part of a larger one.
+    pub fn may_cover(&self, amount: Amount, pending_amount: Amount) -> bool {
+        let booked_amount = if self.unexplained_amount > Amount::ZERO { self.total } else { Amount::ZERO };
+        self.has_credit(amount) || booked_amount + pending_amount >= amount
     }
 }
 
@@ -61,7 +64,7 @@ impl AccountRows<'_> {
     fn compute_surplus(&mut self, draft: &mut AccountDraft) -> Surplus {
         let amounts = &self.load_credits(draft).unnamed_amounts;
         let total = Amount::sum_capped(amounts.iter().copied());
-        let mut surplus = Surplus { min_total: total, max_total: total, ..Surplus::default() };
+        let mut surplus = Surplus { total, unexplained_amount: total, ..Surplus::default() };
         amounts.iter().for_each(|amount| *surplus.credit_counts.entry(*amount).or_default() += 1);
         // Several files may have one document.
         let mut explained_amounts = HashMap::<_, Amount>::new();
@@ -76,7 +79,7 @@ impl AccountRows<'_> {
                 Some(Ok(DocumentMatch::New(number)))
                     if item.kind == ItemKind::Invoice
                         && (item.status == ItemStatus::Open || item.is_paid())
-                        && !self.may_lack_payment(item)
+                        && !is_prepaid(item)
                         && self.is_after_opening(draft, item) =>
                 {
                     (number, item.get_total() - open)
@@ -95,7 +98,7 @@ impl AccountRows<'_> {
             {
                 let saved = SavedDocument::from(record);
                 surplus.unlisted_totals.insert(saved.amount);
-                surplus.deduct_possible_amount(self.compute_unnamed_part(draft, &saved));
+                surplus.remove_credit(self.compute_unnamed_part(draft, &saved));
             }
         }
         surplus

@@ -146,6 +146,7 @@ impl Account<'_> {
             let candidates = BTreeSet::from_iter(by_amount.get(&total).into_iter().flatten().chain(related.clone()));
             let confirmed_hold =
                 hold.as_ref().filter(|hold| issuer == self.view.side && confirmed.insert(hold.number.clone()));
+            let has_debit_note = confirmed_hold.is_some_and(|hold| self.find_debit_note(&hold.number).is_some());
             let mut rest = total;
             for index in candidates {
                 let ((number, credit), is_related) = (&reports[*index], related.contains(index));
@@ -154,10 +155,13 @@ impl Account<'_> {
                 }
                 let booking: &mut Booking = bookings.entry(number.clone()).or_default();
                 // The import reports no debit for the money of an announcement, so its first payment does not book this one.
+                // A smaller debit is that money itself, unless a note has another one.
                 let announced_amount = confirmed_hold
                     .filter(|hold| find_quoted_reference(number, credit).as_ref() == Some(&hold.number))
                     .and_then(Document::get_amount)
-                    .filter(|amount| credit.amount <= *amount || is_excess(credit));
+                    .filter(|amount| {
+                        credit.amount == *amount || (credit.amount < *amount && has_debit_note) || is_excess(credit)
+                    });
                 let is_equal = credit.amount + announced_amount.unwrap_or_default() == total
                     && rest == total
                     && booking.named_amount == Amount::ZERO;

@@ -63,13 +63,15 @@ pub(super) struct AnnouncedDebits {
     format_hash: u32,
     /// Those of the current file.
     file_keys: BTreeSet<(LinkId, String)>,
+    /// Those whose noted debit the current file shows as failed.
+    failed_keys: BTreeSet<(LinkId, String)>,
     /// The numbers of the notes that the logs lack.
     pub notes: BTreeMap<(LinkId, String), String>,
 }
 
 impl AnnouncedDebits {
     pub fn start_file(&mut self, format_hash: u32) {
-        (self.format_hash, self.file_keys) = (format_hash, BTreeSet::new());
+        (self.format_hash, self.file_keys, self.failed_keys) = (format_hash, BTreeSet::new(), BTreeSet::new());
     }
 }
 
@@ -195,6 +197,18 @@ impl<'a> Classifier<'a> {
     pub fn is_peer(&self, name: &str) -> bool {
         let transaction = BankTransaction { counterparty: name.into(), ..BankTransaction::default() };
         self.payers.find_payer(&transaction).get_link().is_some()
+    }
+
+    /// Lets one booked row of the current file be the money of each announcement whose noted debit is among its `failed_debits`.
+    pub fn add_failed_debits(
+        &self,
+        failed_debits: impl Iterator<Item = BankTransaction>,
+        debited: &mut AnnouncedDebits,
+    ) {
+        // A failed debit gets no note.
+        let notes = debited.notes.clone();
+        failed_debits.for_each(|transaction| drop(self.classify_debit(&transaction, debited)));
+        (debited.failed_keys, debited.notes) = (std::mem::take(&mut debited.file_keys), notes);
     }
 
     /// Returns the parts of `transaction`, or why it has none. `debited` has the earlier rows of its import.
@@ -435,7 +449,8 @@ impl<'a> Classifier<'a> {
         quoted.retain(|item| {
             let (key, note) = ((item.link, item.number.clone()), self.format_note(transaction, item, debited));
             let earlier = self.get_announcement(item).debit_note.as_ref().or(debited.notes.get(&key));
-            !debited.file_keys.contains(&key) && earlier.is_none_or(|earlier| is_same_debit([earlier, &note]))
+            !debited.file_keys.contains(&key)
+                && (debited.failed_keys.contains(&key) || earlier.is_none_or(|earlier| is_same_debit([earlier, &note])))
         });
         let (amount, total) = (-transaction.amount, Amount::sum_capped(quoted.iter().map(|item| item.amount)));
         let has_all = total == amount

@@ -27,7 +27,7 @@ pub use announcements::{BANK_DETAILS_PREFIX, PaymentState, StatedAccount, find_s
 pub use archive::ArchivedTransfer;
 pub(crate) use attestation::CAP_PREFIX;
 pub use bills::{Bill, BillPlan, BillSelection, Omission, OmissionCause};
-pub(crate) use notes::{build_net_note, build_note, build_skipped_note};
+pub(crate) use notes::{build_note, build_skipped_note};
 pub use statement::{
     BankEffect, BankReport, MatchedTransaction, PlannedDocument, StatementOptions, StatementPlan, plan_statements,
 };

@@ -19,7 +19,7 @@ use utoipa::ToSchema;
 use super::attestation::{UNENTERED_CAUSE, build_question};
 use super::classification::{AnnouncedDebits, Classifier, Part, Role, Unassigned};
 use super::entered::EnteredCredits;
-use super::notes::{NetInvoices, build_note};
+use super::notes::build_note;
 use super::numbers::{
     CREDIT_LABEL, OWN_DEBIT_LABEL, RETURN_LABEL, Similarity, compare_accounts, format_account_suffix, format_number,
     format_prefix, get_transfer_id, list_row_keys, split_number,
@@ -41,7 +41,6 @@ const EARLY_PAYMENT_CAUSE: &str = "a payment that was typed before the source be
 const RECENT_PAYMENT_CAUSE: &str = "a payment of this amount was entered by hand, and may have this money";
 /// A payment that was entered by hand for an invoice may precede its row by this long, as a cheque does.
 const MAX_DEPOSIT_DAYS: i32 = 20;
-const NET_CAUSE: &str = "a list without totals may have deducted it already; dismiss it if so";
 /// The cause of the report of what a debit has beyond its announcement.
 pub(super) const EXCESS_CAUSE: &str = "the debtor has paid it beyond its announcement";
 const TYPED_CAUSE: &str = "the source is typed; record it, or dismiss it if a typed payment has it";
@@ -155,7 +154,7 @@ struct Row {
     amount: Amount,
     /// The start of its number.
     prefix: String,
-    /// Its status says that it is not booked any longer.
+    /// It is a credit whose status says that it is not booked any longer.
     is_cancelled: bool,
     is_excess: bool,
     file_dates: FileDates,
@@ -232,7 +231,7 @@ pub fn plan_statements(
         if !rows.is_empty() || new_day.is_some() {
             view.read(logs, |account| {
                 let period = Period { source, old_day, new_day, exported_day: account.get_exported_day() };
-                let (entered, recent_payments, net_invoices, clearable_invoices, listed_numbers) = Default::default();
+                let (entered, recent_payments, listed_numbers) = Default::default();
                 let format_start = account.find_format_start(format_hash);
                 AccountPlanner {
                     account,
@@ -242,8 +241,6 @@ pub fn plan_statements(
                     format_start,
                     entered,
                     recent_payments,
-                    net_invoices,
-                    clearable_invoices,
                     listed_numbers,
                     plan: &mut plan,
                 }
@@ -306,7 +303,8 @@ fn classify_rows(
     debited: &mut AnnouncedDebits,
     (rows_by_link, unassigned_credits): (&mut BTreeMap<LinkId, Vec<Row>>, &mut BTreeMap<String, UnassignedCredit>),
 ) -> BankReport {
-    let BankStatement { layout, items: transactions, mut skipped, cancelled, column_layout, .. } = statement;
+    let BankStatement { layout, items: transactions, mut skipped, mut cancelled, column_layout, .. } = statement;
+    classifier.add_failed_debits(cancelled.extract_if(.., |row| row.amount < Amount::ZERO), debited);
     let (keys, booked_count) = (list_row_keys(transactions.iter().chain(&cancelled)), transactions.len());
     let empty_rows = skipped.iter().filter(|row| row.amount.is_none() && classifier.is_peer(&row.counterparty));
     let describe_row = |row: &SkippedItem| {
@@ -314,12 +312,7 @@ fn classify_rows(
     };
     let (warnings, mut items) = (empty_rows.map(describe_row).collect(), Vec::with_capacity(booked_count));
     for (index, (mut transaction, key)) in transactions.into_iter().chain(cancelled).zip(keys).enumerate() {
-        let is_cancelled = index >= booked_count;
-        let parts = match is_cancelled && transaction.amount < Amount::ZERO {
-            true => (classifier.classify(&transaction, &mut AnnouncedDebits::default()))
-                .map(|parts| parts.into_iter().filter(|part| part.role == Role::OwnDebit).collect()),
-            false => classifier.classify(&transaction, debited),
-        };
+        let (parts, is_cancelled) = (classifier.classify(&transaction, debited), index >= booked_count);
         (transaction.other_text, transaction.other_names) = Default::default();
         match parts {
             Err(_) if is_cancelled => {}
@@ -441,9 +434,6 @@ struct AccountPlanner<'a, 'b> {
     entered: Option<EnteredCredits>,
     /// With the source `bank`, the other payments that were entered by hand.
     recent_payments: EnteredCredits,
-    net_invoices: NetInvoices,
-    /// By remainder: the numbers of the clearable invoices that no row has taken, the oldest last.
-    clearable_invoices: Option<BTreeMap<Amount, Vec<String>>>,
     /// The pending credits that these files list under their own numbers, so that no other row replaces them.
     listed_numbers: BTreeSet<String>,
     plan: &'a mut StatementPlan,
@@ -464,7 +454,6 @@ impl AccountPlanner<'_, '_> {
         });
         if let Some(day) = first_day.filter(|_| self.period.source == Source::Bank) {
             self.recent_payments = self.account.read_typed_payments(to_protocol_date(day).add_days(-MAX_DEPOSIT_DAYS));
-            self.net_invoices = self.account.read_net_invoices();
             let bank_from = self.firm.bank_from.map(to_protocol_date);
             self.recent_payments
                 .0
@@ -480,10 +469,7 @@ impl AccountPlanner<'_, '_> {
             let mut matched_debits = BTreeSet::new();
             for group in file_rows.chunk_by(|first, second| first.prefix == second.prefix) {
                 if group[0].role == Role::OwnDebit {
-                    group
-                        .iter()
-                        .filter(|row| !row.is_cancelled)
-                        .for_each(|row| self.plan_debit(row, &mut matched_debits));
+                    group.iter().for_each(|row| self.plan_debit(row, &mut matched_debits));
                     continue;
                 }
                 let numbers = self.plan_group(group, &mut absent_counts);
@@ -491,20 +477,12 @@ impl AccountPlanner<'_, '_> {
                 earlier_prefixes.insert((group[0].prefix.as_str(), group[0].file_dates.format_index));
             }
         }
-        let booked_prefixes = BTreeSet::from_iter(rows.iter().filter(|row| !row.is_cancelled).map(|row| &row.prefix));
         // Any file of the import may have booked a credit that another one cancels.
         for group in
             rows.chunk_by(|first, second| (first.item_index.0, &first.prefix) == (second.item_index.0, &second.prefix))
         {
             let booked_count = group.iter().filter(|row| !row.is_cancelled).count();
-            for row in group.iter().filter(|row| row.is_cancelled) {
-                match row.role {
-                    // A booked row of the same day and amount may be the second attempt.
-                    Role::OwnDebit if booked_prefixes.contains(&row.prefix) => {}
-                    Role::OwnDebit => self.dismiss_failed_debit(row),
-                    _ => self.plan_cancellation(row, booked_count),
-                }
-            }
+            group.iter().filter(|row| row.is_cancelled).for_each(|row| self.plan_cancellation(row, booked_count));
         }
         let reports = &self.plan.reports;
         self.plan.documents[first_index..].sort_by_key(|planned| {
@@ -566,27 +544,7 @@ impl AccountPlanner<'_, '_> {
                 false => day_count <= MAX_TRANSFER_DAYS && (payment.invoices.is_empty() || item.invoices.is_empty()),
             }
         });
-        if is_early || is_recent {
-            return Some(if is_early { EARLY_PAYMENT_CAUSE } else { RECENT_PAYMENT_CAUSE });
-        }
-        let day = item.transaction.value_date.min(item.transaction.booking_date);
-        (!self.net_invoices.accept_credit(row.amount, day, &item.invoices)).then_some(NET_CAUSE)
-    }
-
-    /// Returns a clearable invoice whose remainder is `amount`, each one once.
-    fn take_clearable_invoice(&mut self, amount: Amount) -> Option<String> {
-        let Account { state, log, view, .. } = &*self.account;
-        let invoices = self.clearable_invoices.get_or_insert_with(|| {
-            let numbers = log.list_numbers(view.side, DocumentKind::Invoice, "", usize::MAX).into_iter();
-            let mut numbers = BTreeMap::from_iter(numbers.map(|(number, sequence)| (sequence, number)));
-            let mut invoices = BTreeMap::<_, Vec<_>>::new();
-            let items = state.list_items(view.side, &|queue, from, limit| log.read_rows(queue, from, limit));
-            for item in items.iter().rev().filter(|item| item.get_clearable_amount() > Amount::ZERO) {
-                invoices.entry(item.remainder).or_default().extend(numbers.remove(&item.id.sequence));
-            }
-            invoices
-        });
-        invoices.get_mut(&amount)?.pop()
+        if is_early { Some(EARLY_PAYMENT_CAUSE) } else { is_recent.then_some(RECENT_PAYMENT_CAUSE) }
     }
 
     /// Uses up the typed payments that may be the money of `row`, and returns whether they cover it.
@@ -786,21 +744,6 @@ impl AccountPlanner<'_, '_> {
         }
     }
 
-    /// Ends the open report of the failed debit `row`, which an earlier file has shown with the same content.
-    fn dismiss_failed_debit(&mut self, row: &Row) {
-        let (start, mut numbers) = (format_number(&row.prefix, self.account.view.id, &row.key), Vec::new());
-        if self.account.list_own_numbers(DocumentKind::PendingCredit, &start, 1).is_empty() {
-            return;
-        }
-        self.account
-            .visit_open_credits(|number, _, _| numbers.extend(number.starts_with(&start).then(|| number.to_owned())));
-        for number in numbers {
-            let item = &mut self.plan.reports[row.item_index.0].items[row.item_index.1];
-            item.outcome.message = Some("it has failed, so its earlier report ends".into());
-            self.add_document(Document { number, body: DocumentBody::Dismissal }, Some(row.item_index));
-        }
-    }
-
     /// Asks about a cancelled credit, if its day and amount have more payments than the `booked_count` of its file.
     fn plan_cancellation(&mut self, row: &Row, booked_count: usize) {
         let payments = BTreeSet::from_iter(self.account.list_row_numbers(DocumentKind::Payment, &row.prefix));
@@ -834,15 +777,7 @@ impl AccountPlanner<'_, '_> {
             }
         };
         item.number = Some(number.clone());
-        let (mut invoices, origin) = (item.invoices.clone(), report.as_ref().map(|(origin, _)| *origin));
-        // The ledger charges a credit without a number to the account, whose overdue invoices may absorb it. The books
-        // will more likely apply it to the invoice of its amount.
-        if invoices.is_empty()
-            && announcement.is_none()
-            && (origin, self.period.source) == (Some(CreditOrigin::BankCredit), Source::Books)
-        {
-            invoices.extend(self.take_clearable_invoice(row.amount));
-        }
+        let (invoices, origin) = (item.invoices.clone(), report.as_ref().map(|(origin, _)| *origin));
         let pieces = self.account.split_row(Piece { number, amount: row.amount, invoices }, origin);
         let piece_count = pieces.len();
         for (index, Piece { number, amount, invoices }) in pieces.into_iter().enumerate() {

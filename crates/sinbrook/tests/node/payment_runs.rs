@@ -605,12 +605,12 @@ fn lists_overdue_amounts_that_runs_leave_out_with_a_command_that_ends_them() {
     mill.run_json(&["exclude", "Bakery", "M-1"]);
     wait_for_agreement(bakery, mill, *id);
     assert_eq!(list_items(), Vec::<Value>::new(), "bug 12708");
-    assert!(make_run(bakery).starts_with("40.00 "));
+    assert_eq!(make_run(bakery), "40.00 Excluded Disputed");
     let item = list_items().remove(0);
     assert_eq!([&item["number"], &item["amount"]], ["M-1", "100.00"]);
     assert!(item["message"].as_str().unwrap().contains("exclude CUSTOMER \"M-1\" --release"), "{item}");
     mill.run_json(&["exclude", "Bakery", "M-1", "--release"]);
     wait_for_agreement(bakery, mill, *id);
-    assert!(make_run(bakery).starts_with("100.00 "));
+    assert_eq!(make_run(bakery), "100.00 Announced Disputed");
     assert_eq!(list_items(), Vec::<Value>::new());
 }

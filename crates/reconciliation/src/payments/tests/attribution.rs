@@ -100,28 +100,38 @@ fn skips_a_debit_only_if_an_announcement_has_its_money() {
 
 #[test]
 #[rustfmt::skip]
-fn ends_the_report_of_a_debit_that_has_failed() {
-    let import = |rows: &[(u8, &str)]| {
-        let rows = rows.iter().map(|(day, status)| format!("\n2027-01-0{day},Corner Bakery,-400,M-1,{status}"));
-        format!("import: Date,Name,Amount,Text,Status{}", String::from_iter(rows))
+fn counts_the_second_attempt_of_a_failed_debit_once() {
+    let import = |files: &[&[(u8, &str)]]| {
+        let format_row = |(day, status): &(u8, &str)| format!("\n2027-01-0{day},Corner Bakery,-400,T-77 M-1,{status}");
+        let format_file = |rows: &&[_]| format!("import: Date,Name,Amount,Text,Status{}", String::from_iter(rows.iter().map(format_row)));
+        Vec::from_iter(files.iter().map(format_file)).join("; ")
     };
-    assert_scenarios(&format!("bill M-1 400; bill M-2 1000; {}", import(&[(8, "Booked")])), &[
-        ("12134", &[import(&[(8, "Failed")]), import(&[(8, "Failed")])].join("; "), "-1400/-1400"),
-        ("a second attempt on that day", &import(&[(8, "Failed"), (8, "Booked")]), "-1400/-1000"),
-        ("a second attempt on the next day", &import(&[(8, "Failed"), (9, "Booked")]), "-1400/-1000"),
-        ("another debit has failed", &import(&[(7, "Failed")]), "-1400/-1000"),
+    let (booked, failed) = ((8, "Booked"), (8, "Failed"));
+    assert_scenarios("bill M-1 400; bill M-2 1000", &[
+        ("13901", &import(&[&[failed], &[failed, booked], &[failed], &[failed, booked]]), "-1400/-1000"),
+        ("13902", &import(&[&[booked], &[failed], &[failed, booked]]), "-1400/-1000"),
+    ]);
+    assert_scenarios("bill M-1 400; bill M-2 1000; own-announce T-77 400 M-1", &[
+        ("13903", &import(&[&[booked], &[failed, (9, "Booked")], &[failed, (9, "Booked")]]), "-1400/-1000"),
+        ("the first file has no booked row", &import(&[&[failed], &[(9, "Booked")]]), "-1400/-1000"),
+        ("two booked attempts", &import(&[&[booked], &[failed, booked, (9, "Booked")]]), "-1400/-600"),
+        ("another debit has failed", &import(&[&[booked], &[(7, "Failed"), (9, "Booked")]]), "-1400/-600"),
     ]);
 }
 
 #[test]
 #[rustfmt::skip]
-fn asks_about_a_credit_that_a_list_may_have_deducted() {
-    assert_scenarios("source bank 2; invoice INV-1 1000; net-note INV-2 600 7; invoice INV-2 600", &[
-        ("12129: it names the invoice", "import 9 2: 6,Corner Bakery,400,INV-2", "1600/1200 ?400"),
-        ("it exceeds the others", "import 9 2: 5,Corner Bakery,1000,Flour / 6,Corner Bakery,400,Flour", "600/200 ?400"),
-        ("12808: after the list", "import 9 2: 8,Corner Bakery,600,INV-2", "1000/1000"),
-        ("12808: for another invoice", "import 9 2: 6,Corner Bakery,400,INV-1 / 6,Corner Bakery,600,Flour", "600/600"),
+fn closes_the_window_of_an_early_payer_that_attests_no_runs() {
+    assert_scenarios("no-runs; source bank 2; invoice INV-1 1000; invoice INV-2 300", &[
+        ("nothing is paid", "import 9 2: 6,Landlord,-5,Rent", "1300/1300"),
+        ("a deposit", "import 9 2: 6,Corner Bakery,400,INV-1", "900/900"),
+        ("10516", "import 9 2: 6,Corner Bakery,1000,INV-1", "300/0"),
     ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn asks_about_a_credit_that_names_a_skipped_invoice() {
     assert_scenarios("source bank 2; skipped-note INV-1; invoice INV-2 600", &[
         ("10519", "import 9 2: 6,Corner Bakery,400,INV-1; dismiss", "600/600"),
         ("posted since", "invoice INV-1 400; import 9 2: 6,Corner Bakery,400,INV-1", "600/600"),

@@ -265,6 +265,8 @@ fn account_caps_a_run_whatever_its_money_names() {
         ("announce 100 A; excess 100 A REF; confirm 100 REF", "B 100 PendingCredit 100, C 300"),
         ("announce 100 A; excess 100 A REF; confirm 200 REF", "B 100, C 300"),
         ("announce 100 A; excess 150 A REF", "A 0 Announced 100, B 50 PendingCredit 150, C 300"),
+        // Bug 13913.
+        ("announce 100 A; debit 98 A REF; confirm 98 REF; credit 2 A", "B 200, C 300"),
         // Bug 10809.
         ("debit 100; dated 100 A", "B 200, C 300"),
         ("debit 100; confirm 100 A", "B 100 PendingCredit 100, C 300"),
@@ -288,15 +290,10 @@ fn account_caps_a_run_whatever_its_money_names() {
     }
 }
 
-/// Bug 12705. The later payment of C reviews the debit.
+/// Bug 13918. The later payment of C reviews the debit.
 #[test]
-fn only_the_charge_of_a_bank_stays_pending_of_a_debit() {
-    for (steps, expected) in [
-        ("dated 95 A; credit 5 A", 0),
-        ("dated 95 A", 5),
-        ("dated 95 A; credit 7 B", 5),
-        ("dated 50 A; credit 50 A", 100),
-    ] {
+fn debit_stays_pending_until_payments_cover_all_of_it() {
+    for (steps, expected) in [("dated 100 A", 0), ("dated 95 B", 100), ("dated 50 A; credit 50 A", 100)] {
         let (mut mill, mut queued) = run_bill_script(&format!("debit 100; {steps}"));
         mill.firm.today = mill.firm.today.saturating_add(jiff::Span::new().days(60));
         run_bill_step(&mut mill, "confirm 300 C", &mut queued);

@@ -72,7 +72,7 @@ impl Mill {
             let body = DocumentBody::build_opening(profile, build_terms(None));
             mill.issue_document(index, side, Document { number: "open".into(), body }).unwrap();
         }
-        // These tests pay early, which would close the clearing windows and so hide a wrong amount.
+        // These tests pay early, which would close the clearing windows and so hide a wrong amount. The step `no-runs` undoes it.
         for index in [0, 1].into_iter().filter(|_| rules >= EntryRules::Version11) {
             let body = DocumentBody::Amend(vec![Setting::PaymentRun(true)]);
             mill.issue_document(index, OWN_SIDE.get_opposite(), Document { number: "runs".into(), body }).unwrap();
@@ -259,11 +259,12 @@ impl Mill {
                     DocumentBody::Cap { list, invoice, open, day: to_protocol_date(day) },
                 )
             }
-            ["net-note", number, open, day] => {
+            ["no-runs"] => {
+                let body = DocumentBody::Amend(vec![Setting::PaymentRun(false)]);
                 return self.issue_document(
                     index,
-                    OWN_SIDE,
-                    build_net_note(number, parse_amount(open), parse_day(day)),
+                    OWN_SIDE.get_opposite(),
+                    Document { number: "no runs".into(), body },
                 );
             }
             ["skipped-note", number] => {
