@@ -21,3 +21,5 @@ A firm that also returns every push now loses each link on which it does so from
 **A traced miss with a fixed level:** among 50 firms, the attacker's links left one by one, each after 32 returns and about 80 s. A loop of the distorted plan was lifted between two of those, apparently at the 100 s limit of
 planning: 70% of an optimum of three loops. Limits of 32, 16 and 8 returns missed in 1, 3 and 1 of 160 fresh runs, so the limit stays. At that rate, a change of timing fails the 42 runs of
 `firms_that_return_every_push_without_rising_do_not_stop_the_others` about once in four.
+
+**At 5008714e:** the search from seed 12,000 met its first miss at 12,221 (88.0%), after about 230 runs.

@@ -18,3 +18,5 @@
 Without the attackers' invented messages that seed has an optimum of 327,000, and passes. Those messages start batches so often that few loops are left, and one wrong lift then costs over 10%. An unrelated
 change of timing left 1 miss in six of those seven tests, so which of them fail is a matter of the draw. The rate was not compared with that of 9b7804b, and no fix was found.
 `attacks_in_trade_that_leave_few_loops_do_not_stop_the_others` is expected to fail.
+
+**At 5008714e:** the search from seed 12,000 met its first miss at 12,107 (87.7%), after about 120 runs.

@@ -181,11 +181,10 @@ fn assert_no_seed_misses(attack: Attack, known_seeds: &[u64], bug_number: u32) {
     assert_eq!(missed_seed, None, "bug {bug_number}");
 }
 
-/// The attackers have 54 links with seed 516, and about half of them stall at once.
 #[test]
 #[should_panic(expected = "bug 516")]
 fn firms_that_keep_pushes_on_many_links_do_not_stop_the_others() {
-    assert_no_seed_misses(Attack::KeepPushes, &[12_050, 12_053, 516], 516);
+    assert_no_seed_misses(Attack::KeepPushes, &[12_107], 516);
 }
 
 /// Bug 515 makes about 1 of 200 seeds miss.
@@ -204,7 +203,7 @@ fn firms_that_return_pushes_and_adapt_do_not_stop_the_others() {
 #[test]
 #[should_panic(expected = "bug 515")]
 fn firms_that_return_pushes_and_forge_floods_do_not_stop_the_others() {
-    assert_no_seed_misses(Attack::ReturnPushes(|level| level + 25), &[12_083], 515);
+    assert_no_seed_misses(Attack::ReturnPushes(|level| level + 25), &[12_221], 515);
 }
 
 #[test]

@@ -334,6 +334,14 @@ impl Network {
 }
 
 #[test]
+#[should_panic(expected = "bug 14102: P5")]
+fn slow_loops_of_open_seeds_keep_p5() {
+    for seed in [140, 810, 1_238] {
+        Network::new(seed).run().expect("bug 14102");
+    }
+}
+
+#[test]
 fn honest_networks_keep_p5_and_fall_silent() {
     let first_seed = get_seeds().start;
     let seeds = first_seed..first_seed + read_variable("SEED_COUNT", DEFAULT_SEED_COUNT);
