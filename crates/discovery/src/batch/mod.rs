@@ -310,6 +310,11 @@ impl BatchScheduler {
         if now < context.hold.end && !self.has_trade(now) && context.planner.has_deferred_debt() {
             context.planner.postpone_deferred_debt();
         }
+        // One batch would end the backlog at all nodes, and each late link would then start another.
+        let is_backlog = self.started_at.is_none() && now < context.planner.get_negligible_end();
+        if is_backlog && !self.has_trade(now) && context.planner.has_deferred_debt() {
+            self.backlog_at.get_or_insert(now + LINK_UP_DELAY);
+        }
         if self.get_start_time(context).is_some_and(|time| time <= now) {
             let (id, kind) = (context.random.random(), self.get_own_kind(now));
             self.start_batch(context, None, Batch { id, kind, ..Batch::default() });

@@ -10,6 +10,7 @@ use sinbrook_protocol::discovery::DiscoveryMessage;
 use sinbrook_simulator::generate::{GenerateOptions, Shape, generate_workload};
 use sinbrook_simulator::report::compute_percent;
 use sinbrook_simulator::simulator::{CrashKind, FaultKind, Options, Simulation, build_invoice, load_workload};
+use sinbrook_simulator::workload::Workload;
 
 use crate::debt_graph::{
     assert_min_scores, build_network, list_hub_edges, list_ring_edges, post_invoice, post_invoices,
@@ -110,11 +111,9 @@ fn restarts_during_clearing_cost_no_score_and_a_bounded_number_of_messages() {
     assert!(percent >= 99.0 && message_count < 90, "{percent}% with {message_count} messages per trustline");
 }
 
-#[test]
-fn late_links_and_restarts_in_a_huge_network_share_their_batches() {
-    const FIRM_COUNT: u32 = 600;
-    let workload = generate_workload(&build_options(Shape::Uniform, FIRM_COUNT as usize)).unwrap();
-    let mut simulation = load_workload(&workload, Options::default()).unwrap();
+fn build_huge_network(firm_count: u32, options: Options) -> (Simulation, Workload) {
+    let workload = generate_workload(&build_options(Shape::Uniform, firm_count as usize)).unwrap();
+    let mut simulation = load_workload(&workload, options).unwrap();
     // This sketch makes all nodes apply the rules for over 2,400 firms.
     rewrite_messages(&mut simulation, 1, |mut message| {
         if let DiscoveryMessage::Plan(plan) = &mut message {
@@ -122,6 +121,27 @@ fn late_links_and_restarts_in_a_huge_network_share_their_batches() {
         }
         vec![message]
     });
+    (simulation, workload)
+}
+
+#[test]
+fn firms_that_join_a_huge_backlog_late_start_no_batch() {
+    const FIRM_COUNT: u32 = 600;
+    let (mut simulation, _) = build_huge_network(FIRM_COUNT, Options::default());
+    let start = simulation.get_time();
+    for firm in 0..FIRM_COUNT {
+        let delay = if firm % 10 == 9 { SECOND * firm / 100 } else { Duration::ZERO };
+        simulation.set_clearing(start + delay, firm, true);
+    }
+    simulation.run_for(30 * SECOND);
+    let runs = (0..FIRM_COUNT).flat_map(|firm| simulation.get_statistics(firm));
+    assert_eq!(runs.filter_map(|run| run.sent_messages.get("batch")).sum::<u64>(), 0, "bug 13402");
+}
+
+#[test]
+fn late_links_and_restarts_in_a_huge_network_share_their_batches() {
+    const FIRM_COUNT: u32 = 600;
+    let (mut simulation, workload) = build_huge_network(FIRM_COUNT, Options::default());
     let (debt_before, optimum) = (simulation.get_total_debt(), compute_optimum(&mut simulation));
     for (index, trustline) in (0..).zip(workload.trustlines.iter().step_by(50)) {
         let [first, second] = trustline.firms.map(|firm| firm as u32);
