@@ -32,6 +32,11 @@ Paying twice and wrong debt count as worse than a refusal or a run that pays too
 
 No tester has tried these last changes.
 
+## The second fixes of recovery and of lists
+
+They caused six regressions, all fixed: [13800](bugs/13800.md), [13801](bugs/13801.md), [13804](bugs/13804.md), [13806](bugs/13806.md), [13808](bugs/13808.md) and [14000](bugs/14000.md).
+Three came from one guess, that a record always follows a disk of release 0.4.0 or 0.5.0. It is undone wherever a wrong guess does not end in a question.
+
 ## What the fixes cost in speed
 
 They made clearing 46% slower. `hubs --firms 2000 --backlog-per-firm 10 --seed 77` with `--target-percent 99`, three runs each, alternately, on 32 quiet cores:
@@ -72,3 +77,10 @@ So the window of three seconds still costs up to about a tenth of the CPU time a
 small commits: the stamp and three holders, at each end.
 
 A first comparison had mixed a backlog with live invoices and a timeout of 20 s, which ended four of six runs below 3% cleared, and showed nothing.
+
+### 4,000 processes at a0a8a288
+
+Against 3634e900 on a fresh seed, three runs each, alternately: 90% after 13.4, 11.3 and 12.2 s against 10.9, 10.5 and 10.7 s, with 15 to 25% more CPU time. Messages per trustline until 90% were
+54, 43 and 45 against 42, 37 and 41. `recovery` has 3.5 to 3.8 of the whole run's instead of 0.8, and the slowest run had 16 levels instead of 8. So a backlog is still a seventh slower.
+
+A simulated day of 40,000 firms with office hours and 1.9 million invoices (5008714e, ten threads, a busy machine) reached 17,200 of its 43,200 s in 28 minutes, and was stopped without a result.
